@@ -7,7 +7,6 @@ mod support;
 use std::time::Duration;
 
 use lectern_check::Report;
-use lectern_check::Violation;
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile, Scenario};
 use lectern_trace::{
     BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
@@ -16,7 +15,6 @@ use lectern_trace::{
 use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
 use support::get_core_count;
-use support::known_failure::list_new_violations;
 use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
@@ -288,76 +286,7 @@ fn play_1000_stations(codec: CodecChoice) {
         "faults-1000 needs 32 cores, and this host has {core_count}"
     );
     let scenario = select_codec(load_scenario("faults-1000"), codec);
-    let run = ScenarioRun::assert_passes_except_in_stalls(&scenario);
+    let run = ScenarioRun::assert_passes(&scenario);
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
     assert!(run.read_metric("station_rss_mib") <= 24.0);
-}
-
-#[test]
-fn stall_explains_only_the_recorded_checks_at_its_own_time() {
-    for (check, overload_time_s, steal_time_s, expected_count) in [
-        ("media_continuity", 22.0, 60.0, 0),
-        ("media_continuity", 60.0, 22.0, 0),
-        ("media_continuity", 60.0, 25.0, 1),
-        ("agreement", 15.0, 60.0, 1),
-        ("late_join", 60.0, 17.0, 0),
-        ("late_join", 20.0, 60.0, 1),
-        ("single_sender", 20.0, 20.0, 1),
-        ("frame_integrity", 20.0, 20.0, 1),
-    ] {
-        let violations = [(check, 20.0), ("host_overload", overload_time_s)]
-            .map(|(check, time_s)| create_violation(check, time_s, ""));
-        let count = list_new_violations(&violations, 2, &[steal_time_s]).len();
-        assert_eq!(count, expected_count, "{violations:?} {steal_time_s}");
-    }
-}
-
-#[test]
-fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
-    for (end_s, reason, expected_count) in [
-        (81.874, "that holder had been silent for 1870 ms", 0),
-        (81.990, "that holder had been silent for 1870 ms", 1),
-        (81.874, "that holder had been silent for 1400 ms", 1),
-        (81.874, "that holder had been silent for 8 s", 1),
-        (81.874, "that station had not won it", 1),
-    ] {
-        let message = format!(
-            "From 81.871 to {end_s} s, station 130 showed slot 2 as \"station-3\" (grant 2-223788345692d90d, silence_ms 1003), but {reason}."
-        );
-        let violations = [create_violation("agreement", 81.871, &message)];
-        let count = list_new_violations(&violations, 1, &[]).len();
-        assert_eq!(count, expected_count, "{message}");
-    }
-}
-
-#[test]
-fn stall_explains_no_long_violation_and_no_flood_of_them() {
-    let long = create_violation("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
-    assert_eq!(list_new_violations(&[long], 1, &[20.0]).len(), 1);
-    let message = "From 20.000 to 20.003 s, station 1 showed slot 2, but that holder had been silent for 870 ms.";
-    let violations = vec![create_violation("agreement", 20.0, message); 50];
-    assert_eq!(list_new_violations(&violations, 50, &[]).len(), 50);
-    assert_eq!(list_new_violations(&violations, 50, &[20.0]).len(), 0);
-    assert_eq!(list_new_violations(&violations, 1000, &[20.0]).len(), 50);
-    let late_join = create_violation("late_join", 20.0, "");
-    assert_eq!(list_new_violations(&[late_join], 1, &[20.0]).len(), 1);
-}
-
-fn create_violation(check: &str, time_s: f64, message: &str) -> Violation {
-    Violation {
-        check: check.to_owned(),
-        time_s,
-        message: message.to_owned(),
-    }
-}
-
-#[test]
-#[should_panic(expected = "no stall explains [Violation { check: \"floor_progress\"")]
-fn run_that_fails_in_another_way_is_no_known_failure() {
-    let text = r#"
-        duration_s = 12
-        station_count = 1
-        channel = { profile = "clear", corrupt_percent = 100 }
-        event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
-    ScenarioRun::assert_passes_except_in_stalls(&Scenario::parse(text).unwrap());
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::Scenario;
+use support::known_failure::expect_failure_in_stalls;
 use support::run::{ScenarioRun, load_scenario, reduce_media};
+use support::stalls::start_stall_monitor;
 use support::{
     PortAllocator, Signal, count_processes, create_command, reserve_cores, spawn_process,
     wait_until,
@@ -75,14 +77,14 @@ fn small_host_is_refused_at_the_start() {
 #[test]
 fn second_run_keeps_the_first_and_records_its_own_seed() {
     let _cores = reserve_cores(1);
-    let run = ScenarioRun::prepare(IDLE_SCENARIO);
+    let mut run = ScenarioRun::prepare(IDLE_SCENARIO);
     for seed in ["7", "8"] {
         let output = run
             .create_command()
             .args(["--seed", seed])
             .output()
             .unwrap();
-        assert!(output.status.success(), "{output:?}");
+        run.check_outcome(output.status, &format!("{output:?}"));
     }
     for (subdirectory, expected_seed) in [("previous-1", 7), (".", 8)] {
         let directory = run.get_output_directory().join(subdirectory);
@@ -104,15 +106,20 @@ fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
         station_count = 2
         event = [{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }]"#;
     std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
+    start_stall_monitor();
     let output = create_command("explore")
         .args("--real --scenario input.toml --count 1 --output output".split(' '))
         .current_dir(&directory)
         .output()
         .unwrap();
-    assert!(output.status.success(), "{output:?}");
+    let mut entries = directory.path().join("output").read_dir().unwrap();
+    if !output.status.success() {
+        let evidence = entries.find(|entry| entry.as_ref().unwrap().path().is_dir());
+        let text = format!("{output:?}");
+        return expect_failure_in_stalls(&evidence.expect(&text).unwrap().path(), &text);
+    }
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(text.contains("1 of 1 scenarios passed"), "{text}");
-    let entries = directory.path().join("output").read_dir().unwrap();
     assert_eq!(entries.count(), 0);
 }
 
@@ -163,9 +170,9 @@ fn play_on_two_hosts(text: &str) -> [ScenarioRun; 2] {
         );
         (process, run)
     });
-    hosts.map(|(mut process, run)| {
+    hosts.map(|(mut process, mut run)| {
         let summary = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
-        assert!(process.wait().unwrap().success(), "{summary}");
+        run.check_outcome(process.wait().unwrap(), &summary);
         run
     })
 }

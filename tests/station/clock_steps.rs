@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use lectern_trace::scenario::Profile;
 use lectern_types::MediaKind;
 
-use crate::faults::{check_playout, start_timestamped_audio};
+use crate::faults::{check_continuous_playout, check_playout, start_timestamped_audio};
 use crate::media::{RtpSource, encode_clip, read_time};
 use crate::network::{JOIN_LIMIT, TestNetwork, TestStation};
 use crate::support::Signal;
@@ -142,27 +142,19 @@ fn check_steps_without_loss(pauses: [Option<(usize, u64)>; 3], skips_sockets: bo
     probe.wait_for_frames(read_time(), 100);
 
     let start_time = read_time();
-    let mut step_times = Vec::new();
     for (step_ms, pause) in [10_000, -10_000, -10_000].into_iter().zip(pauses) {
         if let Some((index, pause_ms)) = pause {
             stations[index].process.send_signal(Signal::SIGSTOP);
             sleep(Duration::from_millis(pause_ms));
         }
         clock.apply_step(step_ms);
-        step_times.push(read_time() - start_time);
         if let Some((index, _)) = pause {
             stations[index].process.send_signal(Signal::SIGCONT);
         }
         sleep(Duration::from_millis(1500));
     }
     let frames = probe.wait_for_frames(start_time, 450);
-    let gaps = frames.windows(2).filter(|pair| check_playout(pair) > 0);
-    let gap_times = Vec::from_iter(gaps.map(|pair| pair[0].last_arrival_time - start_time));
-    assert_eq!(
-        check_playout(&frames),
-        0,
-        "gaps at {gap_times:?}, steps at {step_times:?}"
-    );
+    check_continuous_playout(&frames);
     for station in &stations {
         assert_eq!(station.find_grant("station-0"), Some(grant));
     }

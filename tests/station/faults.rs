@@ -11,7 +11,7 @@ use lectern_trace::scenario::Profile;
 use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{LocalTime, MediaKind};
 
-use crate::media::{RtpSource, encode_clip, read_time};
+use crate::media::{RtpSource, assert_consecutive_audio, encode_clip, read_time};
 use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
 use crate::operation::run_status;
 use crate::support::{Signal, wait_until};
@@ -46,8 +46,14 @@ fn measure_delay(frame: &RtpFrame) -> Duration {
     frame.last_arrival_time - LocalTime::from_micros(read_field(frame, 1))
 }
 
-/// Asserts that the frames are in order and on time, and returns how many are missing among them.
-pub fn check_playout(frames: &[RtpFrame]) -> i64 {
+fn measure_step(pair: &[RtpFrame]) -> i64 {
+    read_field(&pair[1], 0) - read_field(&pair[0], 0)
+}
+
+/// Asserts that the frames are in order and on time.
+#[track_caller]
+pub fn check_playout(frames: &[RtpFrame]) {
+    assert!(frames.windows(2).all(|pair| measure_step(pair) > 0));
     for frame in frames {
         let delay = measure_delay(frame);
         assert!(
@@ -55,13 +61,16 @@ pub fn check_playout(frames: &[RtpFrame]) -> i64 {
             "a frame was played after {delay:?}"
         );
     }
-    let steps = frames
-        .windows(2)
-        .map(|pair| read_field(&pair[1], 0) - read_field(&pair[0], 0));
-    steps
-        .inspect(|&step| assert!(step > 0))
-        .map(|step| step - 1)
-        .sum()
+}
+
+/// Asserts that the frames are in order and on time, and that none is missing among them.
+#[track_caller]
+pub fn check_continuous_playout(frames: &[RtpFrame]) {
+    check_playout(frames);
+    for pair in frames.windows(2) {
+        let span = pair[0].last_arrival_time..pair[1].last_arrival_time;
+        assert_consecutive_audio(span, measure_step(pair));
+    }
 }
 
 fn pause_station(station: &mut TestStation, duration: Duration) -> LocalTime {
@@ -91,7 +100,7 @@ fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
         // The first frame may be one whose hand-over the signal interrupted.
         let frames = &probe.wait_for_frames(resume_time, 300)[1..];
         assert!(frames[0].last_arrival_time - resume_time <= JOIN_LIMIT);
-        assert_eq!(check_playout(frames), 0);
+        check_continuous_playout(frames);
         assert_eq!(station.find_grant("station-0"), Some(grant));
     }
 }
@@ -144,7 +153,7 @@ fn a_pause_between_timestamping_and_sending_leaves_the_playout_delay_unchanged()
     );
     sender.process.send_signal(Signal::SIGCONT);
     let frames = &probe.wait_for_frames(read_time(), 300)[200..];
-    assert_eq!(check_playout(frames), 0);
+    check_continuous_playout(frames);
     let delay = frames.iter().map(measure_delay).min().unwrap();
     assert!(
         delay > Duration::from_millis(340),

@@ -1,6 +1,7 @@
 //! Clips that ffmpeg encodes, an RTP source and an RTP sink.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -9,10 +10,12 @@ use std::{fs, thread};
 use lectern_picture::h264::split_nal_units;
 use lectern_rtp::{Depacketizer, Packetizer, RtpFrame};
 use lectern_station::DatagramReceiver;
-use lectern_trace::read_observer_clock;
+use lectern_trace::{MILLISECOND, read_observer_clock};
+use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{LocalTime, MediaKind};
 
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
+use crate::support::known_failure::expect_stall;
 use crate::support::wait_until;
 
 const NAL_TYPE_DELIMITER: u8 = 9;
@@ -20,6 +23,33 @@ const NAL_TYPE_DELIMITER: u8 = 9;
 /// Reads the clock of the frames that [`RtpProbe`] returns.
 pub fn read_time() -> LocalTime {
     LocalTime::from_micros(read_observer_clock())
+}
+
+/// Fails with `failure`, unless a stall of the host explains that frames which were due in `span` are `error_ms` short or late.
+///
+/// The stall must take half that time, because a frame passes several threads, each of which can stall on its own core.
+#[track_caller]
+pub fn expect_stall_in_playout(span: Range<LocalTime>, error_ms: i64, failure: &str) {
+    let capture_time = span.start - DEFAULT_PLAYOUT_DELAY;
+    let span = capture_time.as_micros()..span.end.as_micros();
+    expect_stall(span, error_ms * MILLISECOND / 2, failure);
+}
+
+/// Asserts that no audio frame is missing between two that are `step` frames apart and arrived at the ends of `span`.
+#[track_caller]
+pub fn assert_consecutive_audio(span: Range<LocalTime>, step: i64) {
+    assert!(step > 0, "a step of {step} frames");
+    if step > 1 {
+        let failure = format!("{} audio frames are missing", step - 1);
+        expect_stall_in_playout(span, 10 * (step - 1), &failure);
+    }
+}
+
+/// Returns the number of audio frames between two RTP timestamps.
+pub fn compute_audio_step(previous_timestamp: u32, timestamp: u32) -> i64 {
+    let sample_count = i64::from(timestamp.wrapping_sub(previous_timestamp) as i32);
+    assert_eq!(sample_count % 480, 0, "a step of {sample_count} samples");
+    sample_count / 480
 }
 
 pub fn join_nal_units<'a>(nal_units: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::media::RtpProbe;
+use crate::support::stalls::start_stall_monitor;
 use crate::support::{
     ChildProcess, CoreReservation, HttpClient, PortAllocator, create_command, reserve_cores,
     spawn_process, wait_until,
@@ -44,6 +45,7 @@ pub struct TestNetwork {
 impl TestNetwork {
     pub fn start(channel: impl Into<ChannelSettings>, core_count: usize) -> Self {
         let cores = reserve_cores(core_count);
+        start_stall_monitor();
         let mut ports = PortAllocator::default();
         let mut allocate_address = || ports.allocate_ports(1).unwrap();
         let addresses: Vec<_> = (0..MAX_STATION_COUNT)

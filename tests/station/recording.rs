@@ -11,7 +11,9 @@ use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, Slot};
 use serde_json::{Value, json};
 
-use crate::media::{RtpProbe, RtpSource, encode_clip, read_time};
+use crate::media::{
+    RtpProbe, RtpSource, assert_consecutive_audio, compute_audio_step, encode_clip, read_time,
+};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{Signal, create_command, wait_until};
 
@@ -48,10 +50,9 @@ fn read_metric(station: &TestStation, name: &str) -> f64 {
 fn assert_continuous_audio(probe: &RtpProbe, frame_count: usize) {
     probe.wait_for_frames(read_time(), 50);
     let frames = probe.wait_for_frames(read_time(), frame_count);
-    for (index, pair) in frames.windows(2).enumerate() {
-        let step = pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp);
-        let interval = pair[1].last_arrival_time - pair[0].last_arrival_time;
-        assert_eq!(step, 480, "no output for {interval:?} after frame {index}");
+    for pair in frames.windows(2) {
+        let step = compute_audio_step(pair[0].rtp_timestamp, pair[1].rtp_timestamp);
+        assert_consecutive_audio(pair[0].last_arrival_time..pair[1].last_arrival_time, step);
     }
 }
 

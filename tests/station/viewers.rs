@@ -9,7 +9,7 @@ use lectern_types::MediaKind;
 use serde_json::{Value, json};
 use tungstenite::{HandshakeError, WebSocket};
 
-use crate::media::read_time;
+use crate::media::{assert_consecutive_audio, compute_audio_step, read_time};
 use crate::network::{TIMEOUT, TOKEN, TestNetwork, TestStation, run_to_success};
 use crate::support::wait_until;
 
@@ -120,7 +120,7 @@ fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
         .map(|_| open_socket(console, &format!("streams/{grant}/video")).unwrap())
         .collect();
 
-    let (start_time, mut previous_timestamp) = (Instant::now(), None);
+    let (start_time, mut arrivals) = (Instant::now(), Vec::new());
     while count_descriptors(&station) > descriptor_count {
         assert!(
             start_time.elapsed() < Duration::from_secs(15),
@@ -128,10 +128,13 @@ fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
         );
         let message = reader.read().unwrap().into_data();
         let timestamp = u32::from_be_bytes(message[16..20].try_into().unwrap());
-        if let Some(previous) = previous_timestamp.replace(timestamp) {
-            let time = start_time.elapsed();
-            assert_eq!(timestamp.wrapping_sub(previous), 480, "after {time:?}");
-        }
+        arrivals.push((read_time(), timestamp));
+    }
+    for pair in arrivals.windows(2) {
+        assert_consecutive_audio(
+            pair[0].0..pair[1].0,
+            compute_audio_step(pair[0].1, pair[1].1),
+        );
     }
 }
 

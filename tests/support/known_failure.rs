@@ -1,53 +1,146 @@
-//! An open bug: a host of 32 cores does not always run each of 1,000 stations in time.
+//! An open bug: a station that its host does not run for a while misses its deadlines.
 //!
-//! This module tells the violations that such a stall causes from all others. See `journal/bug-stalls-at-1000-stations.md`.
+//! This module tells the failures that a measured stall causes from all others. See `journal/bug-host-stalls-fail-tests.md`.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
 
-use lectern_check::Violation;
-use lectern_trace::{Micros, read_observer_clock};
+use lectern_check::{Report, Violation};
+use lectern_trace::{Evidence, MILLISECOND, Micros, RunnerEvent, RunnerRecord, SECOND};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// The steal of one core in one sample that counts as a stall, in ticks of 10 ms.
-const MIN_STALL_TICKS: u64 = 10;
+use super::stalls::{Stall, list_stalls, measure_stalled_time};
+
+/// The promises and checks that allow a station 100 ms or more, and that a stall has failed.
+const TIMED_CHECKS: [&str; 5] = [
+    "agreement",
+    "host_overload",
+    "late_join",
+    "media_continuity",
+    "screen_freshness",
+];
+const MIN_TIMED_STALL: Micros = 100 * MILLISECOND;
+/// A station checks a frame's deadline just before it sends the frame, so a shorter stall makes it late.
+const MIN_AUDIO_STALL: Micros = 20 * MILLISECOND;
 /// The distance from a stall at which a violation can begin or end: a promise's window of 3 s, and a heartbeat with its lateness.
-const STALL_DISTANCE_S: f64 = 4.0;
-/// Without `host_overload`, stalls have caused up to 65 violations. A fault of the protocol would affect most stations.
-const MAX_COUNT_WITHOUT_OVERLOAD: usize = 300;
+const STALL_DISTANCE: Micros = 4 * SECOND;
+/// The station count from which the stations of one core also delay each other.
+const CROWDED_STATION_COUNT: u32 = 1000;
 /// One stall has delayed up to 12 stations. A wrong timer would delay all of them.
 const MAX_LATE_RECORD_COUNT: usize = 20;
 
-/// Lists the `violations` that no stall explains. `steal_times_s` are scenario times, and `total_count` includes unlisted violations.
-pub fn list_new_violations<'a>(
-    violations: &'a [Violation],
-    total_count: usize,
-    steal_times_s: &[f64],
-) -> Vec<&'a Violation> {
-    let (overloads, mut others): (Vec<_>, Vec<_>) = violations
-        .iter()
-        .partition(|violation| violation.check == "host_overload");
-    if overloads.is_empty() && total_count > MAX_COUNT_WITHOUT_OVERLOAD {
-        return others;
-    }
-    others.retain(|violation| {
-        let is_in_stall = |time_s: f64| {
-            let is_near = |stall_time_s: f64| (stall_time_s - time_s).abs() <= STALL_DISTANCE_S;
-            let is_near_steal = steal_times_s.iter().copied().any(is_near);
-            let is_near_overload = overloads.iter().any(|overload| is_near(overload.time_s));
-            match violation.check.as_str() {
-                "agreement" | "media_continuity" => is_near_steal || is_near_overload,
-                "audio_playout" => is_near_steal,
-                "late_join" | "screen_freshness" => is_near_steal && !overloads.is_empty(),
-                _ => false,
+/// Prints a line even in a test that passes, where the test harness hides what `eprintln!` prints.
+pub fn print_notice(notice: &str) {
+    let test_name = std::thread::current().name().unwrap_or("a test").to_owned();
+    let line = format!("{test_name}: {notice}\n");
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+/// Fails with `failure`, unless the host stalled a core for `min_duration` within `span`, on the observer's clock.
+#[track_caller]
+pub fn expect_stall(span: Range<Micros>, min_duration: Micros, failure: &str) {
+    let duration = measure_stalled_time(&list_stalls(0, &span), &span);
+    let [duration_ms, min_ms] = [duration, min_duration].map(|time| time / MILLISECOND);
+    assert!(
+        duration > 0 && duration >= min_duration,
+        "{failure}. That takes a stall of {min_ms} ms, and the host stalled for {duration_ms} ms"
+    );
+    print_notice(&format!(
+        "KNOWN FAILURE in a stall of {duration_ms} ms: {failure}"
+    ));
+}
+
+/// Asserts that measured stalls explain all violations of the failed run in `directory`, whose runner printed `text`.
+#[track_caller]
+pub fn expect_failure_in_stalls(directory: &Path, text: &str) {
+    let report = Report::load(directory).unwrap_or_else(|error| panic!("{error}:\n{text}"));
+    assert!(!report.passed && !report.is_interrupted, "{text}");
+    let evidence = Evidence::open(directory).unwrap();
+    let records = evidence.runner_log.read_records::<RunnerRecord>().unwrap();
+    let start = (records.map(Result::unwrap))
+        .find(|record| matches!(record.event, RunnerEvent::Start(_)))
+        .unwrap();
+    let whole_run = get_whole_run(&report);
+    let stalls = list_stalls(start.time, &whole_run);
+    let stalled_ms = measure_stalled_time(&stalls, &whole_run) / MILLISECOND;
+    let new_violations = list_new_violations(&report, &stalls);
+    assert!(
+        new_violations.is_empty(),
+        "no stall explains {:?}. The host stalled a core for {stalled_ms} ms in all:\n{text}",
+        &new_violations[..new_violations.len().min(10)]
+    );
+    print_notice(&format!(
+        "KNOWN FAILURE of {:?} in stalls of {stalled_ms} ms in all. The evidence is in {}",
+        report.get_failed_checks(),
+        directory.display()
+    ));
+}
+
+fn get_whole_run(report: &Report) -> Range<Micros> {
+    0..(report.duration_s * SECOND as f64) as Micros
+}
+
+/// Lists the violations of `report` that `stalls` do not explain. Their times are those of the scenario.
+pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> {
+    let is_crowded = report.station_count >= CROWDED_STATION_COUNT;
+    let overload_seconds = report.violation_seconds.get("host_overload");
+    let is_explained = |check: &str, time_s: f64| {
+        let time = (time_s * SECOND as f64) as Micros;
+        let span = time - STALL_DISTANCE..time + STALL_DISTANCE;
+        let stalled_time = measure_stalled_time(stalls, &span);
+        let is_near_overload = (overload_seconds.into_iter().flatten())
+            .any(|second| span.contains(&(second * SECOND)));
+        match check {
+            "audio_playout" => stalled_time >= MIN_AUDIO_STALL,
+            "agreement" | "host_overload" | "media_continuity"
+                if is_crowded && is_near_overload =>
+            {
+                true
             }
-        };
-        !(is_in_stall(violation.time_s) && is_in_stall(parse_end_time(violation)))
+            _ => TIMED_CHECKS.contains(&check) && stalled_time >= MIN_TIMED_STALL,
+        }
+    };
+    let whole_run = get_whole_run(report);
+    let mut violations = report.violations.clone();
+    violations.extend(list_unquoted_violations(report));
+    violations.retain(|violation| match compute_overload_share(violation) {
+        Some(share) if !is_crowded => {
+            (measure_stalled_time(stalls, &whole_run) as f64) < share * whole_run.end as f64
+        }
+        _ => [violation.time_s, parse_end_time(violation)]
+            .iter()
+            .any(|&time_s| !is_explained(&violation.check, time_s)),
     });
-    if others.len() <= MAX_LATE_RECORD_COUNT {
-        others.retain(|violation| !is_late_silence_record(violation));
+    if is_crowded && violations.len() <= MAX_LATE_RECORD_COUNT {
+        violations.retain(|violation| !is_late_silence_record(violation));
     }
-    others
+    violations
+}
+
+/// Lists one violation for each second in which some began after the last one that `report` quotes.
+fn list_unquoted_violations(report: &Report) -> Vec<Violation> {
+    let mut violations = Vec::new();
+    for (check, seconds) in &report.violation_seconds {
+        let mut quoted = report.violations.iter();
+        let last = quoted.rfind(|violation| violation.check == *check).unwrap();
+        let times_s = seconds.iter().map(|&second| second as f64);
+        let later_times_s = times_s.filter(|&time_s| time_s > last.time_s);
+        violations.extend(later_times_s.map(|time_s| Violation {
+            check: check.clone(),
+            time_s,
+            message: String::new(),
+        }));
+    }
+    violations
+}
+
+/// Returns the share of the run that stalls must take to explain an overload that is counted over the whole run.
+///
+/// It is half of the check's limit, because a run has no media in its first seconds.
+fn compute_overload_share(violation: &Violation) -> Option<f64> {
+    let limits = [("99th percentile", 0.01), ("fell behind and skipped", 0.02)];
+    let (_, limit) = (limits.iter()).find(|(text, _)| violation.message.contains(text))?;
+    (violation.check == "host_overload").then_some(limit / 2.0)
 }
 
 /// Returns whether a station logged a step of `silence_ms` 100 to 200 ms late, which `host_overload` does not report.
@@ -68,36 +161,4 @@ fn parse_end_time(violation: &Violation) -> f64 {
 fn parse_number(violation: &Violation, prefix: &str, suffix: &str) -> Option<f64> {
     let text = violation.message.split_once(prefix)?.1;
     text.split_once(suffix)?.0.parse().ok()
-}
-
-/// Returns the result of `function`, and the times at which the hypervisor stalled a core meanwhile.
-pub fn record_steal_times<T>(function: impl FnOnce() -> T) -> (T, Vec<Micros>) {
-    std::thread::scope(|scope| {
-        let (stop_sender, stop_receiver) = mpsc::channel::<()>();
-        let sampler = scope.spawn(move || {
-            let (mut previous_ticks, mut times) = (read_steal_ticks(), Vec::new());
-            while stop_receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let ticks = read_steal_ticks();
-                let mut pairs = ticks.iter().zip(&previous_ticks);
-                if pairs.any(|(&current, previous)| current >= previous + MIN_STALL_TICKS) {
-                    times.push(read_observer_clock());
-                }
-                previous_ticks = ticks;
-            }
-            times
-        });
-        let result = function();
-        drop(stop_sender);
-        (result, sampler.join().unwrap())
-    })
-}
-
-/// Returns the stolen ticks of each core, which are the eighth number of its line in `/proc/stat`.
-fn read_steal_ticks() -> Vec<u64> {
-    let text = std::fs::read_to_string("/proc/stat").unwrap();
-    let lines = text.lines().skip(1);
-    lines
-        .take_while(|line| line.starts_with("cpu"))
-        .map(|line| line.split_whitespace().nth(8).unwrap().parse().unwrap())
-        .collect()
 }

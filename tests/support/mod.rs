@@ -6,6 +6,7 @@
 mod cores;
 pub mod known_failure;
 pub mod run;
+pub mod stalls;
 
 use std::process::Command;
 use std::sync::LazyLock;

@@ -1,19 +1,19 @@
 //! Plays scenarios with `lectern run` and reads their results.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 
 use lectern_check::Report;
 use lectern_harness::HostRequirement;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
-use lectern_trace::{Evidence, RunnerEvent, RunnerRecord, SECOND};
+use lectern_trace::{Evidence, RunnerRecord};
 use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::known_failure::{list_new_violations, record_steal_times};
+use super::known_failure::{expect_failure_in_stalls, print_notice};
+use super::stalls::start_stall_monitor;
 use super::{create_command, get_core_count, reserve_cores};
 
 /// Required cores per busy core. Real-time threads must find an idle core when they wake.
@@ -74,21 +74,10 @@ pub fn fit_to_host(scenario: Scenario) -> Scenario {
         return scenario;
     }
     print_notice(&format!(
-        "REDUCED on this host of {} cores: {} sends no camera and one screen",
-        get_core_count(),
-        get_test_name()
+        "REDUCED on this host of {} cores to no camera and one screen",
+        get_core_count()
     ));
     reduce_media(scenario)
-}
-
-fn get_test_name() -> String {
-    std::thread::current().name().unwrap_or("a test").to_owned()
-}
-
-/// Prints a line even in a test that passes, where the test harness hides what `eprintln!` prints.
-fn print_notice(notice: &str) {
-    let line = format!("{notice}\n");
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
 /// Removes all camera video, and every screen but that of station 0.
@@ -120,66 +109,32 @@ pub struct ScenarioRun(TempDir);
 impl ScenarioRun {
     /// Writes the scenario file.
     pub fn prepare(scenario_text: &str) -> Self {
+        start_stall_monitor();
         let directory = TempDir::with_prefix_in("run-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
         Self(directory)
     }
 
-    /// Plays `scenario` on reserved cores and asserts that it passes.
+    /// Plays `scenario` on reserved cores, and calls [`Self::check_outcome`].
     pub fn assert_passes(scenario: &Scenario) -> Self {
-        let (run, is_success, text) = Self::play_scenario(scenario);
-        assert!(is_success, "{text}");
-        assert_eq!(run.read_report()["passed"], true);
-        run
-    }
-
-    /// Plays `scenario`, and asserts that it passes or has only violations that a stall of the host explains.
-    ///
-    /// It prints which of the two happened, and keeps the evidence of a failure.
-    pub fn assert_passes_except_in_stalls(scenario: &Scenario) -> Self {
-        let ((mut run, is_success, text), steal_times) =
-            record_steal_times(|| Self::play_scenario(scenario));
-        let directory = run.get_output_directory();
-        assert!(directory.join("report.json").exists(), "{text}");
-        let report: Report = serde_json::from_value(run.read_report()).unwrap();
-        let start = run
-            .read_runner_log()
-            .into_iter()
-            .find(|record| matches!(record.event, RunnerEvent::Start(_)))
-            .unwrap();
-        let to_scenario_time = |time| (time - start.time) as f64 / SECOND as f64;
-        let steal_times_s = Vec::from_iter(steal_times.into_iter().map(to_scenario_time));
-        let outcome = if is_success && report.passed {
-            "did not occur, and every check passed".to_owned()
-        } else {
-            run.0.disable_cleanup(true);
-            let tallies = report.promises.values().chain(report.checks.values());
-            let total_count = tallies.map(|tally| tally.violations as usize).sum();
-            let new_violations =
-                list_new_violations(&report.violations, total_count, &steal_times_s);
-            assert!(
-                !report.is_interrupted && !report.passed && new_violations.is_empty(),
-                "no stall explains {new_violations:?}. The hypervisor stalled a core at {steal_times_s:.1?} s:\n{text}"
-            );
-            let (failed_checks, directory) = (report.get_failed_checks(), directory.display());
-            format!("OCCURRED: {failed_checks:?}. The evidence is in {directory}:\n{text}")
-        };
-        print_notice(&format!(
-            "KNOWN FAILURE of {}, with {} stalls of the hypervisor, {outcome}",
-            get_test_name(),
-            steal_times_s.len()
-        ));
-        run
-    }
-
-    /// Returns the run, whether `lectern run` succeeded, and what it printed.
-    fn play_scenario(scenario: &Scenario) -> (Self, bool, String) {
-        let run = Self::prepare(&scenario.to_toml());
+        let mut run = Self::prepare(&scenario.to_toml());
         let _cores =
             reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
         let output = run.create_command().output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        (run, output.status.success(), text)
+        run.check_outcome(output.status, &text);
+        run
+    }
+
+    /// Asserts that the run passed or failed only in stalls of the host, in which case its evidence is kept.
+    pub fn check_outcome(&mut self, status: ExitStatus, text: &str) {
+        let directory = self.get_output_directory();
+        if status.success() {
+            assert!(Report::load(&directory).unwrap().passed, "{text}");
+        } else {
+            self.0.disable_cleanup(true);
+            expect_failure_in_stalls(&directory, text);
+        }
     }
 
     /// Returns the `lectern run` command.

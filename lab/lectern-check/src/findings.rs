@@ -1,5 +1,7 @@
 //! Counts samples and collects violations.
 
+use std::collections::BTreeSet;
+
 use lectern_trace::{MILLISECOND, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -118,11 +120,17 @@ pub struct Violation {
 pub struct Findings {
     tallies: [Tally; CHECK_COUNT],
     violations: [Vec<Violation>; CHECK_COUNT],
+    violation_seconds: [BTreeSet<i64>; CHECK_COUNT],
 }
 
 impl Findings {
     pub fn get_tally(&self, check: Check) -> Tally {
         self.tallies[check as usize]
+    }
+
+    /// Returns the whole seconds in which violations of `check` began, also those that are not retained.
+    pub fn get_violation_seconds(&self, check: Check) -> &BTreeSet<i64> {
+        &self.violation_seconds[check as usize]
     }
 
     pub fn add_checked(&mut self, check: Check, count: u64) {
@@ -135,6 +143,7 @@ impl Findings {
 
     pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
         self.tallies[check as usize].violations += 1;
+        self.violation_seconds[check as usize].insert(time.div_euclid(SECOND));
         let violations = &mut self.violations[check as usize];
         if violations.len() < MAX_LISTED_VIOLATIONS {
             violations.push(Violation {
@@ -191,6 +200,9 @@ impl Findings {
             tally.checked += other.checked;
             tally.excused += other.excused;
             tally.violations += other.violations;
+        }
+        for (seconds, other) in (self.violation_seconds.iter_mut()).zip(other.violation_seconds) {
+            seconds.extend(other);
         }
         for (violations, other) in self.violations.iter_mut().zip(other.violations) {
             violations.extend(other);

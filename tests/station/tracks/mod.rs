@@ -14,6 +14,7 @@ use lectern_types::MediaKind::{self, Audio, Screen, Video};
 use lectern_types::{LocalTime, Slot};
 use plan::{PICTURE, SOUND, Segment, draw_segments};
 
+use crate::media::read_time;
 use crate::network::TestNetwork;
 
 /// The time in which the last frame passes the input's buffer and the channel.
@@ -62,6 +63,7 @@ fn check_input(input: Input, kind: MediaKind, segments: &[Segment]) {
     let _receiver = network.start_receiver(1);
     let probes = Slot::ALL.map(|slot| [Audio, kind].map(|kind| network.start_probe(slot, kind)));
     let slot = sender.acquire_floor().slot;
+    let start_time = read_time();
     match input {
         Input::File(_) => sleep(Duration::from_secs(
             segments.last().unwrap().seconds.end as u64,
@@ -78,7 +80,7 @@ fn check_input(input: Input, kind: MediaKind, segments: &[Segment]) {
     let frames = probes[slot.index()]
         .each_ref()
         .map(|probe| probe.get_frames_since(LocalTime::default()));
-    reception::check_reception(segments, kind, frames);
+    reception::check_reception(segments, kind, frames, start_time);
 }
 
 /// Checks two consecutive seeds side by side, one with each of `kinds`.

@@ -5,6 +5,7 @@ use lectern_rtp::RtpFrame;
 use lectern_types::{LocalTime, MediaKind};
 
 use super::plan::{FIRST_LUMA, LUMA_STEP, PICTURE, SOUND, Segment, get_frequency};
+use crate::media::{expect_stall_in_playout, read_time};
 use crate::studio::measure_amplitude;
 
 /// The part of one second, and of all seconds, that may be missing from a track. Before a pause,
@@ -42,8 +43,13 @@ fn identify_pictures(frames: &[RtpFrame]) -> Observations {
     observations.collect()
 }
 
-/// Asserts that the `frames` of both tracks are complete, in order and in sync. The pictures are of `kind`.
-pub fn check_reception(segments: &[Segment], kind: MediaKind, frames: [Vec<RtpFrame>; 2]) {
+/// Asserts that the `frames` of both tracks are complete, in order and in sync. The pictures are of `kind`, and the feed began at `start_time`.
+pub fn check_reception(
+    segments: &[Segment],
+    kind: MediaKind,
+    frames: [Vec<RtpFrame>; 2],
+    start_time: LocalTime,
+) {
     let second_count = segments.last().unwrap().seconds.end;
     let mut tracks = [
         identify_sound(&frames[SOUND], second_count),
@@ -57,7 +63,7 @@ pub fn check_reception(segments: &[Segment], kind: MediaKind, frames: [Vec<RtpFr
             .map_or(0, <[_]>::len);
         observations.truncate(ordered_count);
     }
-    let (mut table, mut is_correct, mut total_losses) = (String::new(), true, [0.0; 2]);
+    let (mut table, mut max_excess_s, mut total_losses) = (String::new(), 0.0, [0.0; 2]);
     for segment in segments {
         let picture_interval = segment.picture_rate.recip().ceil() as usize;
         for second in segment.seconds.clone() {
@@ -88,9 +94,12 @@ pub fn check_reception(segments: &[Segment], kind: MediaKind, frames: [Vec<RtpFr
             let lead_ms = SCREEN_LEAD_MS * i64::from(kind == MediaKind::Screen);
             let sync_error_ms = first_times.map(|(sound, picture)| picture + lead_ms - sound);
             // The first pictures of a segment can precede the packets that reveal how late its sound is.
-            let is_in_sync = second == segment.seconds.start
-                || sync_error_ms.is_none_or(|error_ms| error_ms.abs() <= MAX_SYNC_ERROR_MS);
-            is_correct &= is_in_sync && losses.iter().all(|&loss| loss <= MAX_SECOND_LOSS);
+            let sync_excess_s = sync_error_ms
+                .filter(|_| second != segment.seconds.start)
+                .map(|error_ms| (error_ms.abs() - MAX_SYNC_ERROR_MS) as f64 / 1000.0);
+            max_excess_s = (losses.iter().map(|loss| loss - MAX_SECOND_LOSS))
+                .chain(sync_excess_s)
+                .fold(max_excess_s, f64::max);
             total_losses = [SOUND, PICTURE]
                 .map(|track| total_losses[track] + losses[track] / second_count as f64);
             table +=
@@ -98,5 +107,14 @@ pub fn check_reception(segments: &[Segment], kind: MediaKind, frames: [Vec<RtpFr
         }
     }
     println!("{segments:?}\n{table}total losses {total_losses:.3?}");
-    assert!(is_correct && total_losses.iter().all(|&loss| loss <= MAX_TOTAL_LOSS));
+    let total_excesses_s = total_losses.map(|loss| (loss - MAX_TOTAL_LOSS) * second_count as f64);
+    let excess_s = total_excesses_s.into_iter().fold(max_excess_s, f64::max);
+    if excess_s > 0.0 {
+        let failure = format!("a loss or a sync error is {excess_s:.3} s over its limit");
+        expect_stall_in_playout(
+            start_time..read_time(),
+            (1000.0 * excess_s) as i64,
+            &failure,
+        );
+    }
 }

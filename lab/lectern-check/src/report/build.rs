@@ -91,6 +91,15 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
             .map(|(name, histogram)| (name.clone(), summarize_histogram(histogram)))
             .collect(),
         samples,
+        violation_seconds: Check::iter()
+            .map(|check| {
+                (
+                    check.to_string(),
+                    findings.get_violation_seconds(check).clone(),
+                )
+            })
+            .filter(|(_, seconds)| !seconds.is_empty())
+            .collect(),
         violations: evaluation.findings.into_violations(),
     }
 }

@@ -1,0 +1,176 @@
+//! A stall of the host excuses only the recorded failures, at its own time, and Lectern's own load is no stall.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use lectern_check::{Report, Violation};
+use lectern_sim::explore::simulate_and_check;
+use lectern_trace::scenario::Scenario;
+use lectern_trace::{MILLISECOND, Micros, SECOND, read_observer_clock};
+use support::known_failure::{expect_stall, list_new_violations, print_notice};
+use support::run::ScenarioRun;
+use support::stalls::{
+    Detector, Stall, bind_real_time_thread, list_stalls, measure_stalled_time, start_stall_monitor,
+};
+
+/// Returns the report of a run of 100 s with `violations`, each a check, a time and a message.
+fn create_report(station_count: u32, violations: &[(&str, f64, &str)]) -> Report {
+    let scenario = Scenario::parse("duration_s = 100\nstation_count = 1").unwrap();
+    let mut report = simulate_and_check(&scenario).unwrap();
+    report.station_count = station_count;
+    report.violation_seconds = BTreeMap::new();
+    for &(check, time_s, message) in violations {
+        let seconds = report.violation_seconds.entry(check.to_owned());
+        seconds.or_default().insert(time_s as i64);
+        report.violations.push(Violation {
+            check: check.to_owned(),
+            time_s,
+            message: message.to_owned(),
+        });
+    }
+    report
+}
+
+fn create_stall(core: usize, time_s: i64, duration_ms: i64) -> Stall {
+    Stall {
+        detector: Detector::Probe(core),
+        span: time_s * SECOND..time_s * SECOND + duration_ms * MILLISECOND,
+    }
+}
+
+#[test]
+fn stall_explains_only_the_recorded_checks_at_its_own_time() {
+    for (check, stall_time_s, stall_ms, expected_count) in [
+        ("media_continuity", 22, 100, 0),
+        ("media_continuity", 22, 99, 1),
+        ("media_continuity", 25, 300, 1),
+        ("agreement", 15, 300, 1),
+        ("late_join", 17, 100, 0),
+        ("audio_playout", 20, 20, 0),
+        ("audio_playout", 20, 19, 1),
+        ("host_overload", 60, 300, 1),
+        ("single_sender", 20, 300, 1),
+        ("frame_integrity", 20, 300, 1),
+        ("floor_stability", 20, 300, 1),
+        ("poll_tally", 20, 300, 1),
+    ] {
+        let report = create_report(10, &[(check, 20.0, "")]);
+        let count = list_new_violations(&report, &[create_stall(0, stall_time_s, stall_ms)]).len();
+        assert_eq!(count, expected_count, "{check} {stall_time_s} {stall_ms}");
+    }
+}
+
+#[test]
+fn stalls_add_up_only_on_one_core() {
+    let report = create_report(10, &[("media_continuity", 20.0, "")]);
+    for (second_core, expected_count) in [(0, 0), (1, 1)] {
+        let stalls = [create_stall(0, 20, 60), create_stall(second_core, 21, 60)];
+        assert_eq!(list_new_violations(&report, &stalls).len(), expected_count);
+    }
+}
+
+#[test]
+fn overload_without_a_stall_is_known_only_among_1000_stations() {
+    for (station_count, check, overload_time_s, expected_count) in [
+        (1000, "media_continuity", 22.0, 0),
+        (1000, "media_continuity", 60.0, 1),
+        (1000, "late_join", 20.0, 1),
+        (10, "media_continuity", 22.0, 2),
+    ] {
+        let violations = [(check, 20.0, ""), ("host_overload", overload_time_s, "")];
+        let count = list_new_violations(&create_report(station_count, &violations), &[]).len();
+        assert_eq!(count, expected_count, "{station_count} {violations:?}");
+    }
+}
+
+#[test]
+fn overload_of_a_whole_run_needs_stalls_in_proportion() {
+    let message = "The 99th percentile of the bus's lateness is 35.4 ms (limit: 20 ms).";
+    let report = create_report(10, &[("host_overload", 100.0, message)]);
+    for (stall_ms, expected_count) in [(500, 0), (499, 1)] {
+        let count = list_new_violations(&report, &[create_stall(0, 20, stall_ms)]).len();
+        assert_eq!(count, expected_count);
+    }
+}
+
+#[test]
+fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
+    for (end_s, reason, record_count, expected_count) in [
+        (81.874, "that holder had been silent for 1870 ms", 1, 0),
+        (81.874, "that holder had been silent for 1870 ms", 21, 21),
+        (81.990, "that holder had been silent for 1870 ms", 1, 1),
+        (81.874, "that holder had been silent for 1400 ms", 1, 1),
+        (81.874, "that holder had been silent for 8 s", 1, 1),
+        (81.874, "that station had not won it", 1, 1),
+    ] {
+        let message = format!(
+            "From 81.871 to {end_s} s, station 130 showed slot 2 as \"station-3\" (grant 2-223788345692d90d, silence_ms 1003), but {reason}."
+        );
+        let report = create_report(1000, &vec![("agreement", 81.871, &*message); record_count]);
+        let count = list_new_violations(&report, &[]).len();
+        assert_eq!(count, expected_count, "{message}");
+    }
+}
+
+#[test]
+fn stall_explains_no_long_violation_and_none_that_the_report_does_not_quote() {
+    let stalls = [create_stall(0, 20, 300)];
+    let long = ("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
+    let report = create_report(10, &[long]);
+    assert_eq!(list_new_violations(&report, &stalls).len(), 1);
+
+    let mut report = create_report(10, &[("agreement", 20.0, ""), ("agreement", 60.0, "")]);
+    report.violations.pop();
+    assert_eq!(list_new_violations(&report, &stalls)[0].time_s, 60.0);
+}
+
+#[test]
+#[should_panic(expected = "no stall explains [Violation { check: \"floor_progress\"")]
+fn run_that_fails_in_another_way_is_no_known_failure() {
+    let text = r#"
+        duration_s = 12
+        station_count = 1
+        channel = { profile = "clear", corrupt_percent = 100 }
+        event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
+    ScenarioRun::assert_passes(&Scenario::parse(text).unwrap());
+}
+
+#[test]
+#[should_panic(
+    expected = "a frame was lost. That takes a stall of 0 ms, and the host stalled for 0 ms"
+)]
+fn failure_without_a_stall_is_no_known_failure() {
+    expect_stall(0..SECOND, 0, "a frame was lost");
+}
+
+/// Keeps one core busy for 100 ms at a real-time `priority`, and returns that span and the core's measured stall.
+fn occupy_core(priority: i32) -> Option<(Range<Micros>, Micros)> {
+    let occupy = move || {
+        let core = nix::sched::sched_getcpu().unwrap();
+        bind_real_time_thread(core, priority).then_some(())?;
+        let start_time = read_observer_clock();
+        while read_observer_clock() < start_time + 100 * MILLISECOND {}
+        Some((core, start_time..read_observer_clock()))
+    };
+    let (core, span) = std::thread::spawn(occupy).join().unwrap()?;
+    let mut stalls = list_stalls(0, &span);
+    stalls.retain(|stall| stall.detector == Detector::Probe(core));
+    let stalled_time = measure_stalled_time(&stalls, &span);
+    Some((span, stalled_time))
+}
+
+#[test]
+fn monitor_measures_a_blocked_core_and_no_load_at_the_priority_of_a_station() {
+    let _cores = support::reserve_cores(support::get_core_count());
+    start_stall_monitor();
+    // The host may stall by itself during some of these.
+    let load_times = (0..10).filter_map(|_| Some(occupy_core(1)?.1));
+    let (Some(load_time), Some((span, stalled_time))) = (load_times.min(), occupy_core(99)) else {
+        return print_notice("NOT RUN on this host, which allows no real-time priority");
+    };
+    assert!(load_time < 50 * MILLISECOND, "{load_time} µs");
+    assert!(stalled_time >= 90 * MILLISECOND, "{stalled_time} µs");
+    expect_stall(span, 90 * MILLISECOND, "this test's own stall");
+}
