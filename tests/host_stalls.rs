@@ -51,6 +51,7 @@ fn stall_explains_only_the_recorded_checks_at_its_own_time() {
         ("audio_playout", 20, 20, 0),
         ("audio_playout", 20, 19, 1),
         ("host_overload", 60, 300, 1),
+        ("observer_agreement", 20, 300, 1),
         ("single_sender", 20, 300, 1),
         ("frame_integrity", 20, 300, 1),
         ("floor_stability", 20, 300, 1),

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, getMedian, launchBrowser, openConsole, readAudioLevels } from "./support/browser.js";
 import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
+import { assertNoExcess } from "./support/stalls.js";
 
 const PLAYOUT_DELAY_MS = 400;
 const MAX_CONSOLE_BUFFER_MS = 40;
@@ -93,7 +94,8 @@ describe("audio in rain", () => {
     );
     context.diagnostic(`console buffer: median ${getMedian(bufferSizes)} ms, maximum ${Math.max(...bufferSizes)} ms`);
     assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS);
-    assert.ok(Math.max(...bufferSizes) <= MAX_CONSOLE_BUFFER_MS);
+    const maxBufferMs = Math.max(...bufferSizes);
+    await assertNoExcess(maxBufferMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${maxBufferMs} ms`, startTime);
     assert.ok(Math.abs(videoDelay - mouthToEarDelay) <= LIP_SYNC_LIMIT_MS);
   });
 

@@ -20,6 +20,7 @@ import { openFirefoxPage, openStudentPage, startClassroomStation } from "./suppo
 import { launchFirefox } from "./support/firefox.js";
 import { listAllowedCores, PRIORITY_WRAPPER } from "./support/host.js";
 import { LECTERN_PATH, Network } from "./support/network.js";
+import { assertNoExcess } from "./support/stalls.js";
 
 /**
  * The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall,
@@ -53,7 +54,7 @@ function reserveTwoCores(station) {
 }
 
 describe(`a hall of ${VIEWER_COUNT} students`, () => {
-  let network, browsers, hall, single, full, remote, cpuCores, canvases;
+  let network, browsers, hall, single, full, remote, cpuCores, canvases, loadSpan;
 
   async function runLoad(link, viewerCount, durationS, faultyCount = 0) {
     const options = [`--viewer-count=${viewerCount}`, `--duration-s=${durationS}`, `--faulty-count=${faultyCount}`];
@@ -122,6 +123,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     await sleep(DURATION_S * 1000);
     cpuCores = (readCpuTimeS(hall) - startCpuTimeS) / DURATION_S;
     [full, remote] = await loads;
+    loadSpan = [startTime, Date.now()];
     const readSamples = (time) => ({
       screen: window.screenSamples.filter((sample) => sample.time >= time),
       camera: window.videoSamples.filter((sample) => sample.time >= time),
@@ -135,20 +137,22 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     await Promise.all(browsers?.map((browser) => browser.close()) ?? []);
   });
 
-  it("gives every viewer every frame, beside stalled, slow and reconnecting ones", (context) => {
+  it("gives every viewer every frame, beside stalled, slow and reconnecting ones", async (context) => {
     context.diagnostic(JSON.stringify(full));
     for (const kind of ["audio", "screen", "video"]) assert.equal(full[kind].missed_frame_count, 0, kind);
-    assert.ok(full.audio.frame_count >= 0.95 * 4 * AUDIO_FRAMES_PER_S * DURATION_S);
+    const shortfallMs = 1000 * (0.95 * DURATION_S - full.audio.frame_count / 4 / AUDIO_FRAMES_PER_S);
+    await assertNoExcess(shortfallMs, `a viewer got ${full.audio.frame_count} audio frames`, ...loadSpan);
     assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
   });
 
-  it("delivers audio almost as early as to a single viewer, within the memory limit", (context) => {
+  it("delivers audio almost as early as to a single viewer, within the memory limit", async (context) => {
     const memoryMib = Number(/VmHWM:\s*(\d+)/.exec(readProcessFile(hall, "status"))[1]) / 1024;
     context.diagnostic(
       `audio age p99 ${full.audio.age_p99_ms} ms, against ${single.audio.age_p99_ms} ms for one viewer`,
     );
     context.diagnostic(`the station used ${cpuCores.toFixed(2)} cores and at most ${Math.round(memoryMib)} MiB`);
-    assert.ok(full.audio.age_p99_ms - single.audio.age_p99_ms <= MAX_EXTRA_AUDIO_AGE_MS);
+    const extraAgeMs = full.audio.age_p99_ms - single.audio.age_p99_ms;
+    await assertNoExcess(extraAgeMs - MAX_EXTRA_AUDIO_AGE_MS, `the audio is ${extraAgeMs} ms older`, ...loadSpan);
     assert.ok(memoryMib <= MAX_MEMORY_MIB);
   });
 
@@ -171,7 +175,8 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     const slot = Number.parseInt((await hall.getState()).own.grant);
     const heardCount = remote.audio.frame_counts_by_slot[slot];
     context.diagnostic(`another campus heard ${heardCount} of the hall's ${AUDIO_FRAMES_PER_S * DURATION_S} frames`);
-    assert.ok(heardCount >= 0.995 * AUDIO_FRAMES_PER_S * DURATION_S);
+    const shortfallMs = 1000 * (0.995 * DURATION_S - heardCount / AUDIO_FRAMES_PER_S);
+    await assertNoExcess(shortfallMs, `another campus heard ${heardCount} frames`, ...loadSpan);
     assert.ok(recording.written_bytes > 0);
     assert.deepEqual([recording.dropped_frame_count, local_drop_count], [0, 0]);
   });

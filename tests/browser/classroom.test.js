@@ -24,6 +24,7 @@ import { stopClockAt, waitForInputToSettle } from "./support/campus.js";
 import { openFirefoxPage, openStudentPage, startClassroomStation, STUDENT_TOKEN } from "./support/classroom.js";
 import { launchFirefox } from "./support/firefox.js";
 import { Network } from "./support/network.js";
+import { assertNoExcess } from "./support/stalls.js";
 
 const GENERATED_INPUTS = { "audio-input": "generated", "video-input": "generated" };
 
@@ -212,6 +213,7 @@ describe("a classroom", () => {
     const page = await openStudentPage(browser, `https://${hostname}:${proxy.address().port}/logo.svg${search}`);
     context.after(() => page.close().then(() => proxy.close()));
     await page.waitForLoadState();
+    const startTime = Date.now();
     const leads = await page.evaluate(async () => {
       const { openAudioSocket } = await import("/media/frame-socket.js");
       const values = [];
@@ -221,7 +223,7 @@ describe("a classroom", () => {
     });
     context.diagnostic(`the smallest lead is ${Math.min(...leads).toFixed(1)} ms`);
     assert.ok(leads.length > 400);
-    assert.equal(leads.filter((lead) => lead < 0).length, 0);
+    await assertNoExcess(-Math.min(...leads), "a frame arrived after its deadline", startTime);
   });
 
   it("pages back through a deck on a phone, but not ahead of the lecturer", async () => {

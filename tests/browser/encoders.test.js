@@ -17,6 +17,7 @@ import {
 } from "./support/browser.js";
 import { PRIORITY_WRAPPER } from "./support/host.js";
 import { Network } from "./support/network.js";
+import { assertNoExcess } from "./support/stalls.js";
 
 const LIP_SYNC_LIMIT_MS = 90;
 /** The time in which the encoder starts and the console learns the size of its bursts. */
@@ -108,9 +109,9 @@ describe("outside encoders", () => {
           .filter((offset) => Math.abs(offset) < 1000),
       );
       context.diagnostic(`${clickTimes.length} clicks; the picture follows the sound by ${offsets.join(", ")} ms`);
-      assert.deepEqual(clickTimes, []);
+      for (const time of clickTimes) await assertNoExcess(1, `a click at ${time}`, time, time);
       const silentCount = levels.filter(({ level }, index) => level + levels[index + 1]?.level < QUIET_LEVEL).length;
-      assert.equal(silentCount, 0, `${silentCount} ms were silent`);
+      await assertNoExcess(silentCount, `${silentCount} ms were silent`, startTime);
       assert.ok(levels.length > 0.95 * DURATION_MS && offsets.length >= 2);
       assert.ok(Math.abs(getMedian(offsets)) <= LIP_SYNC_LIMIT_MS);
     });

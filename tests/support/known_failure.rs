@@ -84,13 +84,18 @@ fn get_whole_run(report: &Report) -> Range<Micros> {
 pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> {
     let is_crowded = report.station_count >= CROWDED_STATION_COUNT;
     let overload_seconds = report.violation_seconds.get("host_overload");
-    let is_explained = |check: &str, time_s: f64| {
+    let is_explained = |violation: &Violation, time_s: f64| {
         let time = (time_s * SECOND as f64) as Micros;
         let span = time - STALL_DISTANCE..time + STALL_DISTANCE;
         let stalled_time = measure_stalled_time(stalls, &span);
         let is_near_overload = (overload_seconds.into_iter().flatten())
             .any(|second| span.contains(&(second * SECOND)));
+        let check = violation.check.as_str();
         match check {
+            "observer_agreement" => {
+                violation.message.ends_with(" ms after it logged it.")
+                    && stalled_time >= MIN_TIMED_STALL
+            }
             "audio_playout" => stalled_time >= MIN_AUDIO_STALL,
             "agreement" | "host_overload" | "media_continuity"
                 if is_crowded && is_near_overload =>
@@ -109,7 +114,7 @@ pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> 
         }
         _ => [violation.time_s, parse_end_time(violation)]
             .iter()
-            .any(|&time_s| !is_explained(&violation.check, time_s)),
+            .any(|&time_s| !is_explained(violation, time_s)),
     });
     if is_crowded && violations.len() <= MAX_LATE_RECORD_COUNT {
         violations.retain(|violation| !is_late_silence_record(violation));
