@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use lectern_trace::*;
+use lectern_wire::PacketKind;
 
+use crate::ideal_run::build_packet;
 use crate::records::Records;
 
 const SUCCESSOR: StationIndex = 2;
@@ -139,14 +141,21 @@ fn timeout_excuses_an_undelivered_question_only_until_its_presenter_is_heard_aga
 
 #[test]
 fn timeout_does_not_excuse_a_question_that_waits_for_a_presenter() {
-    let events = r#"
-        { at_s = 20, stations = 1, action = "cut", duration_s = 970 },
-        { at_s = 40, stations = 1, action = "ask_question", bytes = 30 },
-        { at_s = 20, stations = 0, action = "kill" },
-        { at_s = 20, stations = "2-3", action = "kill" },
-        { at_s = 995, stations = 1, action = "request_floor", media = [] },
-        { at_s = 995, stations = 1, action = "request_presenter" },"#;
-    let mut records = Records::simulate_control(&build_scenario(1020, events));
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 1020
+        station_count = 2
+        channel.profile = "clear"
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = [] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 20, stations = 1, action = "cut", duration_s = 970 },
+          { at_s = 40, stations = 1, action = "ask_question", bytes = 30 },
+          { at_s = 988, stations = 0, action = "kill" },
+          { at_s = 995, stations = 1, action = "request_floor", media = [] },
+          { at_s = 995, stations = 1, action = "request_presenter" },
+        ]"#,
+    );
     remove_questions(&mut records, 990);
     records.assert_violation("poll_tally", "lacked the question");
 }
@@ -217,6 +226,17 @@ fn outage_of_45_s_excuses_a_reply_only_after_a_release_that_the_station_heard() 
         records.add_station_event(SUCCESSOR, time, StationEvent::Replies(Box::default()));
         records.assert_violation("poll_tally", "lacked the reply");
     }
+}
+
+#[test]
+fn station_that_adopts_a_successor_s_title_has_nothing_to_return() {
+    let events = r#"
+        { at_s = 20, stations = 0, action = "kill" },
+        { at_s = 20, stations = 2, action = "set_description", bytes = 30 },"#;
+    let mut records =
+        Records::simulate_control(&build_scenario(60, &(build_role_events(21) + events)));
+    (records.bus).push(build_packet(1, PacketKind::Claim, 42 * SECOND, 80));
+    records.assert_violation("silent_receivers", "station 1 transmitted");
 }
 
 /// Both runs leave only stations whose users have nothing pending with the reply. It reaches the

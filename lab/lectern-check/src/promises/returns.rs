@@ -101,17 +101,13 @@ pub fn find_return_times(
     let times: TimeSet = answers
         .chain(questions)
         .chain([find_restored_times(truth, index, &window)])
-        .chain([extend_until_known(
-            truth,
-            index,
-            &find_stale_presenter_times(truth, index),
-        )])
+        .chain([find_stale_presenter_times(truth, index)])
         .collect();
     times.clip(&window)
 }
 
 /// Extends each of `times` until the process `index` must have received the presenter's answers.
-fn extend_until_known(truth: &Truth, index: ProcessIndex, times: &TimeSet) -> TimeSet {
+pub fn extend_until_known(truth: &Truth, index: ProcessIndex, times: &TimeSet) -> TimeSet {
     let process = &truth.run.processes[index];
     let presenter_outages = (truth.iter_role_grants(Role::Presenter)).map(|presenter| {
         truth.grants[presenter.grant]

@@ -1,5 +1,6 @@
 //! When a presenter lacks a reply, a title, a poll, a phase or a removal that another process has.
 
+use super::returns::extend_until_known;
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::{EntryHistory, ProcessIndex, Role, Truth, Value};
 
@@ -12,7 +13,8 @@ fn find_history(truth: &Truth, value: Value) -> Option<&EntryHistory> {
 }
 
 /// Returns the instants at which the process `index` shows a reply, a title or a poll that the
-/// presenter has yet to show, or hides a removed entry that the presenter has inherited.
+/// presenter has yet to show, or hides a removed entry that the presenter has inherited. Each difference lasts
+/// until the process must know of the presenter's correction, or until it adopts the presenter's state.
 pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let mut times = Vec::new();
     for presenter in truth.iter_role_grants(Role::Presenter) {
@@ -29,7 +31,9 @@ pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet
                 .next()
                 .map_or(span.end, |shown| shown.start);
             if !matches!(value, Value::Question(_)) {
-                times.push(own.find_shown_times(value, &(span.start..end_time)));
+                let own_times = own.find_shown_times(value, &(span.start..FOREVER));
+                let differences = own_times.clip(&(span.start..end_time));
+                times.push(&extend_until_known(truth, index, &differences) & &own_times);
             }
         }
         for value in holder.list_values(span) {
@@ -43,9 +47,10 @@ pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet
                 Value::Reply(_) => truth.entries.find_end_time(history.start_time),
                 _ => history.end_time,
             };
-            let differences =
-                &holder.find_shown_times(value, span) - &own.find_shown_times(value, span);
-            times.push(differences.clip(&(removal_time..FOREVER)));
+            let own_times = own.find_shown_times(value, &(span.start..FOREVER));
+            let differences = &holder.find_shown_times(value, span) - &own_times;
+            let differences = differences.clip(&(removal_time..FOREVER));
+            times.push(&extend_until_known(truth, index, &differences) - &own_times);
         }
     }
     times.into_iter().collect()
