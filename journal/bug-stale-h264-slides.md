@@ -44,6 +44,8 @@ With a dense slide every 0.9 s, another model's two real runs lost 13.3% and 9.5
 
 **Still open.** A host that needs over about 0.35 s for each slide can miss the limit: at a load average of 170, the real case had pictures of 6.8 s.
 The other two known failures of H.264 screens were not changed. `links/blind-moving-screens` passed 440 of 440 new seeds in H.264, and `arbitration/cut-requesters-from-start` lost half of a camera's frames in 1 of about 24.
+With the station's own encoder, we could not reproduce the stale screen without echoes in over 400 further runs with uplink cuts, in slots of 2,500 and 5,000 kbit/s.
+`known_issue_film_with_rare_keyframes_is_stale_without_echoes` shows it for an outside encoder.
 
 **Tests.** `quickly_changing_h264_slides_are_fresh`, `dense_slides_that_follow_closely_are_small_and_report_their_wait`, `late_keyframe_of_a_change_within_a_scene_is_no_refresh` and
 `slides_that_wait_for_a_sharp_keyframe_stay_fresh_in_any_fade`.

@@ -27,7 +27,7 @@ a rate for the version on air, which was short, while the long list waited for t
 | The timeout, and a third of the rate in any first transfer | 12 | 10.7 to 13.0 | 17.1 to 21.9 |
 | The timeout, the waiting list, and a cycle of 9 s in a first transfer | 18 | 10.9 to 14.0 | 18.1 to 23.5 |
 
-We chose the last. The one before it takes a third of the rate from the queue and the description for a lone answer too.
+We chose the last. The one before it takes a third of the rate from the queue and the description for a lone answer too. On 151 real stations it took 19.2 s, in one run.
 
 **Test.** `answers_beside_a_full_queue_are_acknowledged_within_25_s_in_the_smallest_slot`. Its two seeds took 26.1 and 26.9 s before.
 

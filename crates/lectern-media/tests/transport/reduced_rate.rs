@@ -178,6 +178,25 @@ fn film_stays_fresh_by_skipping_frames() {
     );
 }
 
+/// A film of 2.4 Mbit/s from an outside encoder that sends a keyframe every 4 s.
+#[test]
+#[should_panic(expected = "the screen was stale")]
+fn known_issue_film_with_rare_keyframes_is_stale_without_echoes() {
+    let run = run_sender(1000..10_000, 0, |time_ms| {
+        (time_ms % 100 == 0).then(|| match time_ms % 4000 {
+            0 => create_frame(60_000, 0),
+            _ => create_frame(30_000, 1),
+        })
+    });
+    run.assert_audio_is_whole();
+    let frames = run.list_outputs(MediaKind::Screen);
+    assert!(frames.last().unwrap().1 > 8000, "{frames:?}");
+    let ages_ms = frames.windows(2).map(|pair| pair[1].1 - pair[0].0);
+    let max_age_ms = ages_ms.max().unwrap();
+    assert!(max_age_ms < 4500, "{frames:?}");
+    assert!(max_age_ms < 2000, "the screen was stale: {max_age_ms} ms");
+}
+
 #[test]
 fn keyframe_before_a_pause_in_motion_outlasts_a_fade() {
     const SYMBOL_COUNT: usize = 56;
