@@ -25,9 +25,9 @@ type PacketTimes = HashMap<u64, u64>;
 pub(crate) fn align_files(seminar: Seminar) -> Seminar {
     let mut files = seminar.files.clone();
     let has_second_campus = (0..files.len()).any(|index| {
-        files[..index]
-            .iter()
-            .any(|other| is_overlapping(other, &files[index]))
+        files[..index].iter().any(|other| {
+            is_overlapping(other, &files[index]) || has_other_clock(other, &files[index])
+        })
     });
     if !has_second_campus {
         return seminar;
@@ -114,6 +114,12 @@ fn date_next_file(
 
 fn is_same_turn(file: &SeminarFile, other: &SeminarFile) -> bool {
     file.summary.turn_id.is_some() && file.summary.turn_id == other.summary.turn_id
+}
+
+/// Returns whether two processes are known to have recorded these files of one turn.
+pub(crate) fn has_other_clock(file: &SeminarFile, other: &SeminarFile) -> bool {
+    let clock_ids = file.summary.clock_id.zip(other.summary.clock_id);
+    is_same_turn(file, other) && clock_ids.is_some_and(|(id, other_id)| id != other_id)
 }
 
 fn is_overlapping(earlier: &SeminarFile, later: &SeminarFile) -> bool {

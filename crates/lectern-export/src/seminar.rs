@@ -9,6 +9,8 @@ use std::time::{Duration, SystemTime};
 use lectern_record::{FileSummary, MIN_OUTAGE, ShownTitle};
 use lectern_types::SeminarId;
 
+use crate::alignment::has_other_clock;
+
 /// A turn that starts this long after all earlier ones ended begins a new seminar.
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
 /// The same, if the title changes. A hand-over may change the title within a seminar.
@@ -285,7 +287,17 @@ fn is_commanded_end_between(earlier: &[SeminarFile], later: &[SeminarFile]) -> b
         }))
     };
     let end_times = collect_previous_ends(later);
-    !end_times.is_empty() && end_times.is_disjoint(&collect_previous_ends(earlier))
+    // Two campuses that recorded one turn give one end different times.
+    let pairs = (earlier.iter()).flat_map(|first| later.iter().map(move |second| (first, second)));
+    let is_second_campus = pairs
+        .clone()
+        .any(|(first, second)| has_other_clock(first, second))
+        && pairs
+            .clone()
+            .all(|(first, second)| first.summary.clock_id != second.summary.clock_id);
+    !end_times.is_empty()
+        && end_times.is_disjoint(&collect_previous_ends(earlier))
+        && !is_second_campus
 }
 
 /// Leaves each file two IDs: its own, and one that is equal for all IDs that any file names together.
@@ -523,6 +535,21 @@ mod tests {
             files[index].summary.commanded_end_times.push(end_time);
         }
         assert_eq!(group_files(files).len(), 1);
+    }
+
+    #[test]
+    fn previous_end_on_the_clock_of_another_campus_splits_no_seminar() {
+        for (second_clock_id, expected_count) in [(2, 1), (1, 2)] {
+            let files = [(5, 1), (20, second_clock_id)].map(|(start_s, clock_id)| {
+                let mut file = build_named_file(start_s, "Optics", &[1]);
+                let end_time = file.summary.start_time - Duration::from_secs(5);
+                (file.summary.turn_id, file.summary.clock_id) = (Some(1), Some(clock_id));
+                file.summary.previous_seminar_end_time = Some(end_time);
+                file.summary.commanded_end_times.push(end_time);
+                file
+            });
+            assert_eq!(group_files(files.into()).len(), expected_count);
+        }
     }
 
     #[test]

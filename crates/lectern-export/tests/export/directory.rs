@@ -288,6 +288,23 @@ fn intact_copy_is_used_in_place_of_its_damaged_original() {
     assert_eq!(find_only_seminar(directory.path()).files[0].path, copy_path);
 }
 
+#[test]
+fn seminar_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
+    script.record_to(directory.path());
+    let mut seminar = find_only_seminar(directory.path());
+    let mut file = seminar.files[0].clone();
+    file.summary.start_time += Duration::from_secs(4);
+    file.summary.clock_id = file.summary.clock_id.map(|id| !id);
+    seminar.files.push(file);
+    let options = build_options(directory.path());
+    let job = ExportJob::start(seminar, options.clone()).unwrap();
+    job.wait_for_result().unwrap();
+    assert_eq!(Video(options.output).find_onsets_s(0).len(), 1);
+}
+
 /// Two campuses record a lecture, and only the second, whose clock is 4 s ahead, a question at 2 s.
 ///
 /// Returns the time of the question in the video of both.
