@@ -400,6 +400,15 @@ impl FileStore {
         if entry.partial.is_none() {
             entry.partial = PartialFile::find(&directory, &entry.descriptor)?;
         }
+        // The limit on their number is no lack of space, so any file that is off air gives way to it.
+        let is_interrupted = |other: &Entry| other.partial.is_some() && !other.is_on_air(now);
+        let partials = self.entries.values().flat_map(|other| &other.partial);
+        if entry.partial.is_none()
+            && partials.count() >= MAX_PARTIAL_COUNT
+            && self.check_capacity(now, entry, is_interrupted).is_ok()
+        {
+            self.remove_oldest_entry(is_interrupted);
+        }
         while let Err(error) = self.check_capacity(now, entry, |_| false) {
             let is_evictable = |other: &Entry| other.is_evictable(now);
             if self.check_capacity(now, entry, is_evictable).is_err()

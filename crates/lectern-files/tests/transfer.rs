@@ -290,6 +290,19 @@ fn incomplete_file_yields_its_space_only_after_an_hour_of_silence() {
 }
 
 #[test]
+fn oldest_of_64_interrupted_files_yields_to_a_new_one() {
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    for seed in 0..64 {
+        let content = generate_content(20 * SYMBOL_BYTES, seed);
+        receiver.receive_packets(&mut create_spool(&format!("{seed}.bin"), &content, 1), 10);
+        receiver.now += Duration::from_secs(1);
+    }
+    let view = receiver.receive_file("new.bin", &generate_content(SIZE_BYTES, 64), 1);
+    assert_eq!((view.received.len(), view.incoming.len()), (1, 63));
+    assert!(view.incoming.iter().all(|file| file.name != "0.bin"));
+}
+
+#[test]
 fn change_of_the_symbol_size_leaves_one_file_and_no_incomplete_one() {
     let content = generate_content(SIZE_BYTES, 1);
     let mut spool = create_spool("a.bin", &content, 1);
