@@ -219,6 +219,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the backup is ignored")]
+    fn known_issue_backup_of_another_key_path_is_ignored_beside_an_own_directory() {
+        let (root, aliases) = (tempfile::tempdir().unwrap(), [hash_text("key")]);
+        let lock_path = |id| {
+            StationDirectory::new(id)
+                .lock_path(root.path(), &aliases, true)
+                .unwrap()
+        };
+        let own_path = lock_path("new key path");
+        let backup_hash = hash_text("old key path");
+        let backup_path = get_path(root.path(), &backup_hash, 1);
+        fs::create_dir(&backup_path).unwrap();
+        fs::write(backup_path.join("seminar"), "tallies").unwrap();
+        fs::write(get_alias_path(root.path(), &aliases[0]), backup_hash).unwrap();
+        File::open(own_path).unwrap().lock().unwrap();
+        assert!(
+            lock_path("new key path").join("seminar").exists(),
+            "the backup is ignored"
+        );
+    }
+
+    #[test]
     fn successor_takes_no_other_directory_while_its_predecessor_is_exiting() {
         let root = tempfile::tempdir().unwrap();
         let [mut first, mut second] = ["Namur"; 2].map(StationDirectory::new);
