@@ -424,6 +424,38 @@ fn stalled_disk_does_not_block_the_exit() {
 }
 
 #[test]
+fn frames_are_rescued_if_a_stall_ends_in_a_failure_during_the_exit() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = "--record recordings --state-directory state";
+    let (mut command, console) = network.create_station_command(1, options);
+    command.env("LD_PRELOAD", network.build_shim(DISK_FAULT_SHIM));
+    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    fs::write(network.get_path("stalled"), "").unwrap();
+    wait_until("frames wait for the disk", TIMEOUT, || {
+        (read_metric(&recorder, "recording_backlog_seconds") > 6.0).then_some(())
+    });
+    recorder.process.send_signal(Signal::SIGTERM);
+    fs::remove_dir_all(network.get_path("recordings")).unwrap();
+    fs::write(network.get_path("recordings"), "not a directory").unwrap();
+    // The exit waits for 15 s, and reports nothing meanwhile.
+    sleep(Duration::from_secs(5));
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    assert_eq!(
+        recorder.process.wait_for_exit(TIMEOUT).unwrap().code(),
+        Some(2)
+    );
+    drop(sender);
+
+    fs::remove_file(network.get_path("recordings")).unwrap();
+    network.start_station(1, options).wait_for_log("copied");
+    // The operation that stalled holds up to 2 of the 6 s.
+    assert!(count_audio_frames(&network, "recordings") > 300);
+}
+
+#[test]
 fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
     assert_backlog_outlasts_exit("state", false);
 }

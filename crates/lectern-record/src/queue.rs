@@ -155,9 +155,13 @@ impl Queue {
         let (messages, is_closed) = (state.take_messages(), state.is_closed);
         let batch = &mut *self.lock_last_batch();
         drop(state);
-        for message in std::mem::replace(&mut batch.messages, messages.clone()) {
-            batch.context.handle_payload(&message.payload);
+        // During the exit a write that fails is not retried for long, so its messages are kept.
+        if !is_closed {
+            for message in batch.messages.drain(..) {
+                batch.context.handle_payload(&message.payload);
+            }
         }
+        batch.messages.extend_from_slice(&messages);
         (!messages.is_empty() || !is_closed).then_some(messages)
     }
 

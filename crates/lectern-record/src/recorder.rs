@@ -11,6 +11,7 @@ use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, OutputFrame, SlotS
 
 use crate::directory::is_invalid_path;
 use crate::queue::{Batch, Message, Payload, Queue};
+use crate::recording::MIN_BACKLOG_DURATION;
 use crate::status::{RecordingStatus, SharedStatus};
 use crate::writer::Writer;
 
@@ -141,13 +142,17 @@ impl Recorder {
         self.status.get_snapshot()
     }
 
-    /// Writes the remaining frames and closes the files. Fails if the disk makes no progress.
+    /// Writes the remaining frames and closes the files. Fails if the disk makes no progress, or its stall ends in a failure.
     pub fn finish_recording(&mut self) -> io::Result<()> {
         self.queue.close_queue();
         let Some(receiver) = self.probe_receiver.take() else {
             return Ok(());
         };
-        wait_for_writer(&receiver, &self.status, EXIT_STALL_TIMEOUT)
+        let is_stalled = self.get_status().backlog > MIN_BACKLOG_DURATION;
+        wait_for_writer(&receiver, &self.status, EXIT_STALL_TIMEOUT)?;
+        let error =
+            (self.get_status().error).filter(|_| is_stalled && self.status.has_ended_in_failure());
+        error.map_or(Ok(()), |message| Err(io::Error::other(message)))
     }
 
     /// After [`Self::finish_recording`] has failed, writes the frames that still wait to another directory.

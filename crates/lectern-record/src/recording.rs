@@ -30,7 +30,7 @@ pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Frames that span more than this have waited in a stall. A stall can end with an error, as when
 /// the disk is detached, so they are kept for further attempts.
-const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
 const MAX_BACKLOG_RETRY_COUNT: u32 = 4;
 
 /// The recording of one grant.

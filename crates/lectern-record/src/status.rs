@@ -23,6 +23,8 @@ struct State {
     status: RecordingStatus,
     backlog_start_time: Option<Instant>,
     operation_count: u64,
+    /// Whether the writer has ended while its disk was failing.
+    has_ended_in_failure: bool,
 }
 
 /// The lock is never held during a disk operation.
@@ -64,6 +66,14 @@ impl SharedStatus {
         let mut state = self.lock_state();
         state.operation_count += 1;
         state.backlog_start_time = Some(backlog_start_time);
+    }
+
+    pub(crate) fn record_end(&self, is_disk_failing: bool) {
+        self.lock_state().has_ended_in_failure = is_disk_failing;
+    }
+
+    pub(crate) fn has_ended_in_failure(&self) -> bool {
+        self.lock_state().has_ended_in_failure
     }
 
     pub(crate) fn set_backlog_start_time(&self, time: Option<Instant>) {

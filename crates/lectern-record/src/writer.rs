@@ -133,6 +133,7 @@ impl Writer {
         for index in 0..self.recordings.len() {
             self.end_file(index);
         }
+        self.status.record_end(self.probe_time.is_some());
     }
 
     /// Forgets each turn that has a successor in its slot, once all of it is on the disk.
