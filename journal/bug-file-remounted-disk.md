@@ -11,3 +11,6 @@
 **Test.** `symbols_on_a_late_or_read_only_disk_are_kept`, `file_completes_on_a_disk_that_was_mounted_again`.
 
 Another model found that a file that was completed under the mount point was not received again after the mount. The stored transfers are now forgotten when a mount hides the directory, but not when a user removes it (`file_that_a_mount_hides_is_stored_again`).
+
+A third model mounted the disk while a transfer was paused, which dropped its 81%: symbols were copied only for a file that was on air. They are now copied for an hour after its last packet, unless the user has deleted them
+(`symbols_of_a_paused_transfer_outlast_a_mount_but_not_their_deletion`).

@@ -197,6 +197,11 @@ impl PartialFile {
         is_same_file(&self.path, &self.file)
     }
 
+    /// Returns whether its file has been deleted, as opposed to hidden by a mount, or its disk has failed.
+    pub fn is_deleted(&self) -> bool {
+        !self.file.metadata().is_ok_and(|stats| stats.nlink() > 0)
+    }
+
     /// Returns whether `path` has its symbols or its output.
     pub fn has_path(&self, path: &Path) -> bool {
         path == self.path || (self.output.as_ref()).is_some_and(|output| output.file.path() == path)

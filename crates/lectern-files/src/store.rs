@@ -534,7 +534,8 @@ impl FileStore {
         for id in Vec::from_iter(self.entries.keys().copied()) {
             let mut entry = self.entries.remove(&id).expect("the ID is a key");
             if let Some(old_partial) = entry.partial.take_if(|partial| !partial.is_current())
-                && entry.is_on_air(now)
+                && (entry.is_on_air(now)
+                    || now - entry.packet_time < EVICTION_TIMEOUT && !old_partial.is_deleted())
             {
                 let result = self.admit_file(now, &mut entry);
                 entry.record_result(now, result);

@@ -662,6 +662,25 @@ fn large_incomplete_file_is_read_in_steps_that_lose_no_new_symbol() {
 }
 
 #[test]
+fn symbols_of_a_paused_transfer_outlast_a_mount_but_not_their_deletion() {
+    run_in_mount_namespace(|| {
+        for is_deleted in [false, true] {
+            let mut receiver = Receiver::new(QUOTA_BYTES);
+            let mut spool = create_spool("a.bin", &generate_content(SIZE_BYTES, 1), 1);
+            receiver.receive_packets(&mut spool, SYMBOL_COUNT * 4 / 5);
+            receiver.now += Duration::from_secs(10);
+            match is_deleted {
+                true => fs::remove_dir_all(&receiver.directory).unwrap(),
+                false => run_mount_command("mount -n -t tmpfs none", &[receiver.directory.path()]),
+            }
+            receiver.deliver_packets(Vec::new());
+            let view = receiver.receive_packets(&mut spool, SYMBOL_COUNT / 2);
+            assert_eq!(view.received.is_empty(), is_deleted);
+        }
+    });
+}
+
+#[test]
 fn file_that_a_mount_hides_is_stored_again() {
     run_in_mount_namespace(|| {
         let mut receiver = Receiver::new(QUOTA_BYTES);
