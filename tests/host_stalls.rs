@@ -40,32 +40,61 @@ fn create_stall(core: usize, time_s: i64, duration_ms: i64) -> Stall {
     }
 }
 
+const LOST_AUDIO: &str = "From 20.000 to 23.000 s, station 6 output under 95% of the audio of station 0: 280 of the 300 frames due in the first 3 s.";
+
 #[test]
-fn stall_explains_only_the_recorded_checks_at_its_own_time() {
-    for (check, stall_time_s, stall_ms, expected_count) in [
-        ("media_continuity", 22, 100, 0),
-        ("media_continuity", 22, 99, 1),
-        ("media_continuity", 25, 300, 1),
-        ("agreement", 15, 300, 1),
-        ("late_join", 17, 100, 0),
-        ("audio_playout", 20, 20, 0),
-        ("audio_playout", 20, 19, 1),
-        ("host_overload", 60, 300, 1),
-        ("observer_agreement", 20, 300, 1),
-        ("single_sender", 20, 300, 1),
-        ("frame_integrity", 20, 300, 1),
-        ("floor_stability", 20, 300, 1),
-        ("poll_tally", 20, 300, 1),
+fn stall_explains_only_the_recorded_failures_of_its_own_time_and_size() {
+    let late_frame = "station 1 played frame 9 of station 0 460 ms after its capture (limit: 400 ms), according to its own log.";
+    let old_frame =
+        "station 1 played frame 9 of station 0 after frame 9, according to its own log.";
+    let no_audio = LOST_AUDIO.replace("280 of", "0 of");
+    let late_view =
+        "From 20.000 to 20.300 s, station 1 showed slot 2 as free, but its last 3 s were clear.";
+    let wrong_view =
+        "From 20.000 to 20.001 s, station 1 showed slot 2, but that station had not won it.";
+    let late_output = "station 3 sent frame 9 on its RTP output 242.7 ms after it logged it.";
+    let wrong_output = "station 3 sent a frame with hash 01 on its RTP port, but its log has none.";
+    let late_bus = "The bus stalled and delivered packets 240 ms late.";
+    let slow_bus = "The 99th percentile of the bus's lateness is 35.4 ms (limit: 20 ms).";
+    let slow_encoder = "The video encoder of station 0 fell behind and skipped 90 of 325 frames.";
+    for (check, message, stall_time_s, stall_ms, expected_count) in [
+        ("media_continuity", LOST_AUDIO, 22, 100, 0),
+        ("media_continuity", LOST_AUDIO, 22, 99, 1),
+        ("media_continuity", LOST_AUDIO, 25, 300, 1),
+        ("media_continuity", &no_audio, 22, 300, 1),
+        ("audio_playout", late_frame, 20, 30, 0),
+        ("audio_playout", late_frame, 20, 29, 1),
+        ("audio_playout", old_frame, 20, 300, 1),
+        ("agreement", late_view, 20, 150, 0),
+        ("agreement", late_view, 20, 149, 1),
+        ("agreement", late_view, 15, 300, 1),
+        ("agreement", wrong_view, 20, 300, 1),
+        ("observer_agreement", late_output, 20, 200, 0),
+        ("observer_agreement", wrong_output, 20, 300, 1),
+        ("host_overload", late_bus, 20, 120, 0),
+        ("host_overload", late_bus, 20, 119, 1),
+        ("host_overload", slow_bus, 60, 500, 0),
+        ("host_overload", slow_bus, 60, 499, 1),
+        ("host_overload", slow_encoder, 60, 900, 0),
+        ("host_overload", slow_encoder, 60, 899, 1),
+        ("late_join", "", 20, 300, 1),
+        ("single_sender", "", 20, 300, 1),
+        ("frame_integrity", "", 20, 300, 1),
+        ("floor_stability", "", 20, 300, 1),
+        ("poll_tally", "", 20, 300, 1),
     ] {
-        let report = create_report(10, &[(check, 20.0, "")]);
+        let report = create_report(10, &[(check, 20.0, message)]);
         let count = list_new_violations(&report, &[create_stall(0, stall_time_s, stall_ms)]).len();
-        assert_eq!(count, expected_count, "{check} {stall_time_s} {stall_ms}");
+        assert_eq!(
+            count, expected_count,
+            "{check} {message} {stall_time_s} {stall_ms}"
+        );
     }
 }
 
 #[test]
 fn stalls_add_up_only_on_one_core() {
-    let report = create_report(10, &[("media_continuity", 20.0, "")]);
+    let report = create_report(10, &[("media_continuity", 20.0, LOST_AUDIO)]);
     for (second_core, expected_count) in [(0, 0), (1, 1)] {
         let stalls = [create_stall(0, 20, 60), create_stall(second_core, 21, 60)];
         assert_eq!(list_new_violations(&report, &stalls).len(), expected_count);
@@ -78,20 +107,28 @@ fn overload_without_a_stall_is_known_only_among_1000_stations() {
         (1000, "media_continuity", 22.0, 0),
         (1000, "media_continuity", 60.0, 1),
         (1000, "late_join", 20.0, 1),
+        (1000, "single_sender", 20.0, 1),
         (10, "media_continuity", 22.0, 2),
     ] {
-        let violations = [(check, 20.0, ""), ("host_overload", overload_time_s, "")];
+        let violations = [
+            (check, 20.0, LOST_AUDIO),
+            ("host_overload", overload_time_s, ""),
+        ];
         let count = list_new_violations(&create_report(station_count, &violations), &[]).len();
         assert_eq!(count, expected_count, "{station_count} {violations:?}");
     }
 }
 
 #[test]
-fn overload_of_a_whole_run_needs_stalls_in_proportion() {
-    let message = "The 99th percentile of the bus's lateness is 35.4 ms (limit: 20 ms).";
-    let report = create_report(10, &[("host_overload", 100.0, message)]);
-    for (stall_ms, expected_count) in [(500, 0), (499, 1)] {
-        let count = list_new_violations(&report, &[create_stall(0, 20, stall_ms)]).len();
+fn one_stalled_core_explains_no_flood_of_violations() {
+    let mut report = create_report(1000, &[("media_continuity", 20.0, LOST_AUDIO)]);
+    for (total_count, expected_count) in [(300, 0), (301, 1)] {
+        report
+            .promises
+            .get_mut("media_continuity")
+            .unwrap()
+            .violations = total_count;
+        let count = list_new_violations(&report, &[create_stall(0, 20, 300)]).len();
         assert_eq!(count, expected_count);
     }
 }
@@ -117,14 +154,19 @@ fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
 
 #[test]
 fn stall_explains_no_long_violation_and_none_that_the_report_does_not_quote() {
-    let stalls = [create_stall(0, 20, 300)];
+    let stalls = [create_stall(0, 20, 300), create_stall(0, 60, 300)];
     let long = ("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
-    let report = create_report(10, &[long]);
+    let report = create_report(1000, &[long]);
     assert_eq!(list_new_violations(&report, &stalls).len(), 1);
 
-    let mut report = create_report(10, &[("agreement", 20.0, ""), ("agreement", 60.0, "")]);
-    report.violations.pop();
-    assert_eq!(list_new_violations(&report, &stalls)[0].time_s, 60.0);
+    let violations = [10.0, 20.0, 40.0, 60.0].map(|time_s| ("agreement", time_s, ""));
+    let mut report = create_report(10, &violations);
+    report
+        .violations
+        .retain(|violation| violation.time_s == 20.0);
+    let new_violations = list_new_violations(&report, &stalls).into_iter();
+    let times_s = Vec::from_iter(new_violations.map(|violation| violation.time_s));
+    assert_eq!(times_s, [10.5, 40.5]);
 }
 
 #[test]
@@ -166,12 +208,12 @@ fn occupy_core(priority: i32) -> Option<(Range<Micros>, Micros)> {
 fn monitor_measures_a_blocked_core_and_no_load_at_the_priority_of_a_station() {
     let _cores = support::reserve_cores(support::get_core_count());
     start_stall_monitor();
-    // The host may stall by itself during some of these.
-    let load_times = (0..10).filter_map(|_| Some(occupy_core(1)?.1));
-    let (Some(load_time), Some((span, stalled_time))) = (load_times.min(), occupy_core(99)) else {
+    // The first call outlasts the start of the probes.
+    let (Some(_), Some((span, stalled_time))) = (occupy_core(1), occupy_core(99)) else {
         return print_notice("NOT RUN on this host, which allows no real-time priority");
     };
-    assert!(load_time < 50 * MILLISECOND, "{load_time} µs");
+    // The host may stall by itself during some of these.
+    assert!((0..10).any(|_| occupy_core(1).unwrap().1 < 50 * MILLISECOND));
     assert!(stalled_time >= 90 * MILLISECOND, "{stalled_time} µs");
     expect_stall(span, 90 * MILLISECOND, "this test's own stall");
 }

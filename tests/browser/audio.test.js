@@ -72,10 +72,11 @@ describe("audio in rain", () => {
 
   it("plays within the playout delay and the console's buffer, in lip-sync", async (context) => {
     const startTime = Date.now();
-    const bufferSizes = [];
+    const [bufferSizes, sampleTimes] = [[], []];
     while (Date.now() - startTime < DURATION_MS) {
       await sleep(1000);
       bufferSizes.push(Number.parseInt(await listener.locator("#audio-buffer").textContent()));
+      sampleTimes.push(Date.now());
     }
     const [microphone, output] = await readLevels(startTime);
     const spokenOnsets = listOnsets(microphone);
@@ -94,8 +95,10 @@ describe("audio in rain", () => {
     );
     context.diagnostic(`console buffer: median ${getMedian(bufferSizes)} ms, maximum ${Math.max(...bufferSizes)} ms`);
     assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS);
-    const maxBufferMs = Math.max(...bufferSizes);
-    await assertNoExcess(maxBufferMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${maxBufferMs} ms`, startTime);
+    for (const [index, sizeMs] of bufferSizes.entries()) {
+      const time = sampleTimes[index];
+      await assertNoExcess(sizeMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${sizeMs} ms`, time - 2000, time);
+    }
     assert.ok(Math.abs(videoDelay - mouthToEarDelay) <= LIP_SYNC_LIMIT_MS);
   });
 

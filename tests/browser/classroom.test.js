@@ -213,17 +213,17 @@ describe("a classroom", () => {
     const page = await openStudentPage(browser, `https://${hostname}:${proxy.address().port}/logo.svg${search}`);
     context.after(() => page.close().then(() => proxy.close()));
     await page.waitForLoadState();
-    const startTime = Date.now();
-    const leads = await page.evaluate(async () => {
+    const frames = await page.evaluate(async () => {
       const { openAudioSocket } = await import("/media/frame-socket.js");
       const values = [];
-      openAudioSocket((_, { captureTime }) => values.push(captureTime + 400 - performance.now()));
+      openAudioSocket((_, { captureTime }) => values.push([captureTime + 400 - performance.now(), Date.now()]));
       await new Promise((resolve) => setTimeout(resolve, 3000));
       return values;
     });
+    const leads = frames.map(([lead]) => lead);
     context.diagnostic(`the smallest lead is ${Math.min(...leads).toFixed(1)} ms`);
     assert.ok(leads.length > 400);
-    await assertNoExcess(-Math.min(...leads), "a frame arrived after its deadline", startTime);
+    for (const [lead, time] of frames) await assertNoExcess(-lead, `a frame had a lead of ${lead} ms`, time, time);
   });
 
   it("pages back through a deck on a phone, but not ahead of the lecturer", async () => {

@@ -16,6 +16,7 @@ import {
 } from "./support/browser.js";
 import { openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { Network } from "./support/network.js";
+import { assertNoExcess } from "./support/stalls.js";
 
 const LIP_SYNC_LIMIT_MS = 90;
 /** Covers the capture, the encoder and the output of a browser. */
@@ -98,8 +99,10 @@ describe("a campus in a storm", () => {
       const cameraMs = getMedian(pictures.map(({ time, code }) => time - code));
       const summary = `${name} at ${delayMs} ms: sound after ${Math.round(soundMs)} ms, camera after ${cameraMs} ms`;
       context.diagnostic(summary);
-      assert.ok(soundMs > delayMs - 50 && soundMs < delayMs + MAX_EXTRA_DELAY_MS, summary);
-      assert.ok(Math.abs(soundMs - cameraMs) <= LIP_SYNC_LIMIT_MS, summary);
+      assert.ok(soundMs > delayMs - 50 && cameraMs - soundMs <= LIP_SYNC_LIMIT_MS, summary);
+      // A stall hides the start of a tone, which is then heard later.
+      const isLate = soundMs >= delayMs + MAX_EXTRA_DELAY_MS || soundMs - cameraMs > LIP_SYNC_LIMIT_MS;
+      await assertNoExcess(isLate ? soundMs - Math.min(delayMs, cameraMs) : 0, summary, startTime - delayMs);
     }
   }
 

@@ -2,6 +2,7 @@
 //!
 //! This module tells the failures that a measured stall causes from all others. See `journal/bug-host-stalls-fail-tests.md`.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -9,23 +10,18 @@ use std::path::Path;
 use lectern_check::{Report, Violation};
 use lectern_trace::{Evidence, MILLISECOND, Micros, RunnerEvent, RunnerRecord, SECOND};
 
-use super::stalls::{Stall, list_stalls, measure_stalled_time};
+use super::stalls::{Detector, Stall, list_stalls, measure_stalled_time};
 
-/// The promises and checks that allow a station 100 ms or more, and that a stall has failed.
-const TIMED_CHECKS: [&str; 5] = [
-    "agreement",
-    "host_overload",
-    "late_join",
-    "media_continuity",
-    "screen_freshness",
-];
-const MIN_TIMED_STALL: Micros = 100 * MILLISECOND;
-/// A station checks a frame's deadline just before it sends the frame, so a shorter stall makes it late.
-const MIN_AUDIO_STALL: Micros = 20 * MILLISECOND;
+/// The shortest stall that fails a check other than `audio_playout`, since the others allow a station at least this long.
+const MIN_STALL: Micros = 100 * MILLISECOND;
 /// The distance from a stall at which a violation can begin or end: a promise's window of 3 s, and a heartbeat with its lateness.
 const STALL_DISTANCE: Micros = 4 * SECOND;
+/// The time of an audio frame twice, and less than that of a picture.
+const FRAME_INTERVAL: Micros = 20 * MILLISECOND;
 /// The station count from which the stations of one core also delay each other.
 const CROWDED_STATION_COUNT: u32 = 1000;
+/// Without `host_overload`, stalls have caused up to 249 violations. A fault of the protocol would affect most stations.
+const MAX_COUNT_PER_STALLED_CORE: u64 = 300;
 /// One stall has delayed up to 12 stations. A wrong timer would delay all of them.
 const MAX_LATE_RECORD_COUNT: usize = 20;
 
@@ -77,93 +73,153 @@ pub fn expect_failure_in_stalls(directory: &Path, text: &str) {
 }
 
 fn get_whole_run(report: &Report) -> Range<Micros> {
-    0..(report.duration_s * SECOND as f64) as Micros
+    0..to_micros(report.duration_s)
 }
 
 /// Lists the violations of `report` that `stalls` do not explain. Their times are those of the scenario.
 pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> {
-    let is_crowded = report.station_count >= CROWDED_STATION_COUNT;
-    let overload_seconds = report.violation_seconds.get("host_overload");
-    let is_explained = |violation: &Violation, time_s: f64| {
-        let time = (time_s * SECOND as f64) as Micros;
-        let span = time - STALL_DISTANCE..time + STALL_DISTANCE;
-        let stalled_time = measure_stalled_time(stalls, &span);
-        let is_near_overload = (overload_seconds.into_iter().flatten())
-            .any(|second| span.contains(&(second * SECOND)));
-        let check = violation.check.as_str();
-        match check {
-            "observer_agreement" => {
-                violation.message.ends_with(" ms after it logged it.")
-                    && stalled_time >= MIN_TIMED_STALL
-            }
-            "audio_playout" => stalled_time >= MIN_AUDIO_STALL,
-            "agreement" | "host_overload" | "media_continuity"
-                if is_crowded && is_near_overload =>
-            {
-                true
-            }
-            _ => TIMED_CHECKS.contains(&check) && stalled_time >= MIN_TIMED_STALL,
-        }
-    };
-    let whole_run = get_whole_run(report);
     let mut violations = report.violations.clone();
     violations.extend(list_unquoted_violations(report));
-    violations.retain(|violation| match compute_overload_share(violation) {
-        Some(share) if !is_crowded => {
-            (measure_stalled_time(stalls, &whole_run) as f64) < share * whole_run.end as f64
+    if report.station_count < CROWDED_STATION_COUNT {
+        violations.retain(|violation| !is_explained(report, stalls, violation));
+    } else if !is_flood(report, stalls) {
+        violations.retain(|violation| !is_explained_in_crowd(report, stalls, violation));
+        if violations.len() <= MAX_LATE_RECORD_COUNT {
+            violations.retain(|violation| !is_late_silence_record(violation));
         }
-        _ => [violation.time_s, parse_end_time(violation)]
-            .iter()
-            .any(|&time_s| !is_explained(violation, time_s)),
-    });
-    if is_crowded && violations.len() <= MAX_LATE_RECORD_COUNT {
-        violations.retain(|violation| !is_late_silence_record(violation));
     }
     violations
 }
 
-/// Lists one violation for each second in which some began after the last one that `report` quotes.
+/// A stall must take half of what a check missed by, because a frame passes several threads, each of which can stall on its own core.
+fn is_explained(report: &Report, stalls: &[Stall], violation: &Violation) -> bool {
+    let whole_run = get_whole_run(report);
+    if let Some(error) = parse_error_of_run(violation, whole_run.end) {
+        return measure_stalled_time(stalls, &whole_run) >= error / 2;
+    }
+    let min_stall = match violation.check.as_str() {
+        "audio_playout" => 1,
+        "late_join" | "screen_freshness" => return false,
+        _ => MIN_STALL,
+    };
+    parse_error(violation).is_some_and(|error| {
+        iter_surroundings(violation)
+            .all(|span| measure_stalled_time(stalls, &span) >= min_stall.max(error / 2))
+    })
+}
+
+/// The stations of a crowded core queue behind each other, so their delay can exceed a stall, or need none.
+fn is_explained_in_crowd(report: &Report, stalls: &[Stall], violation: &Violation) -> bool {
+    let overloads = (report.violations.iter()).filter(|other| other.check == "host_overload");
+    let overload_times = Vec::from_iter(overloads.map(|other| to_micros(other.time_s)));
+    let is_near_stall = |span: Range<Micros>| {
+        let is_stalled = measure_stalled_time(stalls, &span) >= MIN_STALL;
+        let is_overloaded = overload_times.iter().any(|time| span.contains(time));
+        match violation.check.as_str() {
+            "agreement" | "media_continuity" => is_stalled || is_overloaded,
+            "late_join" | "screen_freshness" => is_stalled && !overload_times.is_empty(),
+            _ => is_stalled,
+        }
+    };
+    violation.check == "host_overload"
+        || is_explained(report, stalls, violation)
+        || parse_error(violation).is_some() && iter_surroundings(violation).all(is_near_stall)
+}
+
+fn is_flood(report: &Report, stalls: &[Stall]) -> bool {
+    let cores = BTreeSet::from_iter(stalls.iter().map(|stall| match stall.detector {
+        Detector::Probe(core) | Detector::Steal(core) => core,
+    }));
+    let count: u64 = report.promises.values().map(|tally| tally.violations).sum();
+    !report.violation_seconds.contains_key("host_overload")
+        && count > MAX_COUNT_PER_STALLED_CORE * cores.len().max(1) as u64
+}
+
+/// Lists the spans around each second of `violation` and around its end, each of which needs a stall.
+fn iter_surroundings(violation: &Violation) -> impl Iterator<Item = Range<Micros>> {
+    let [start, end] = [violation.time_s, parse_end_time(violation)].map(to_micros);
+    let times = (start..end).step_by(SECOND as usize).chain([end]);
+    times.map(|time| time - STALL_DISTANCE..time + STALL_DISTANCE)
+}
+
+/// Lists one violation without a message for each second in which some began, and in which `report` quotes none.
 fn list_unquoted_violations(report: &Report) -> Vec<Violation> {
     let mut violations = Vec::new();
     for (check, seconds) in &report.violation_seconds {
-        let mut quoted = report.violations.iter();
-        let last = quoted.rfind(|violation| violation.check == *check).unwrap();
-        let times_s = seconds.iter().map(|&second| second as f64);
-        let later_times_s = times_s.filter(|&time_s| time_s > last.time_s);
-        violations.extend(later_times_s.map(|time_s| Violation {
+        let is_quoted = |second: i64| {
+            (report.violations.iter())
+                .any(|quoted| quoted.check == *check && quoted.time_s.floor() as i64 == second)
+        };
+        let unquoted_seconds = seconds.iter().filter(|&&second| !is_quoted(second));
+        violations.extend(unquoted_seconds.map(|&second| Violation {
             check: check.clone(),
-            time_s,
+            time_s: second as f64 + 0.5,
             message: String::new(),
         }));
     }
     violations
 }
 
-/// Returns the share of the run that stalls must take to explain an overload that is counted over the whole run.
-///
-/// It is half of the check's limit, because a run has no media in its first seconds.
-fn compute_overload_share(violation: &Violation) -> Option<f64> {
-    let limits = [("99th percentile", 0.01), ("fell behind and skipped", 0.02)];
-    let (_, limit) = (limits.iter()).find(|(text, _)| violation.message.contains(text))?;
-    (violation.check == "host_overload").then_some(limit / 2.0)
+/// Returns the time by which `violation` missed its limit, or `None` if it is no matter of time.
+fn parse_error(violation: &Violation) -> Option<Micros> {
+    let message = &violation.message;
+    let parse = |suffix: &str| parse_number(violation, suffix);
+    let is_wrong_sender = ["not won it", "no process of that name", "another sender"]
+        .iter()
+        .any(|text| message.contains(text));
+    let error_ms = match violation.check.as_str() {
+        _ if is_wrong_sender => return None,
+        "audio_playout" => parse(" ms after its capture")? - parse(" ms), according")?,
+        "observer_agreement" => parse(" ms after it logged it")?,
+        "host_overload" => parse(" ms late").unwrap_or(0.0),
+        "media_continuity" if message.is_empty() => 0.0,
+        "media_continuity" => {
+            let due_count = parse(" frames due")?;
+            3000.0 * (1.0 - parse(&format!(" of the {due_count} frames due"))? / due_count)
+        }
+        "agreement" | "late_join" | "screen_freshness" => {
+            1000.0 * (parse_end_time(violation) - violation.time_s)
+        }
+        _ => return None,
+    };
+    Some(to_micros(error_ms / 1000.0))
+}
+
+/// Returns the time that an overload lost, if it is counted over a whole run of `duration`.
+fn parse_error_of_run(violation: &Violation, duration: Micros) -> Option<Micros> {
+    if let Some(lateness_ms) = parse_number(violation, " ms (limit: 20 ms).") {
+        return Some(to_micros(lateness_ms / 1000.0).max(duration / 100));
+    }
+    let skipped_text = violation.message.split_once("fell behind and skipped ")?.1;
+    let skipped_count: Micros = skipped_text.split(' ').next()?.parse().ok()?;
+    Some(skipped_count * FRAME_INTERVAL)
+}
+
+fn to_micros(time_s: f64) -> Micros {
+    (time_s * SECOND as f64).round() as Micros
 }
 
 /// Returns whether a station logged a step of `silence_ms` 100 to 200 ms late, which `host_overload` does not report.
 ///
 /// Such a violation begins 370 ms after the step: the channel delay and the allowance of 100 ms. A wrong value begins at its record.
 fn is_late_silence_record(violation: &Violation) -> bool {
+    let text = violation
+        .message
+        .split_once("but that holder had been silent for ");
+    let silence_ms = text.and_then(|(_, text)| text.split_once(" ms")?.0.parse::<u32>().ok());
     violation.check == "agreement"
         && parse_end_time(violation) - violation.time_s <= 0.1
-        && parse_number(violation, "but that holder had been silent for ", " ms")
-            .is_some_and(|silence_ms| silence_ms % 500.0 == 370.0)
+        && silence_ms.is_some_and(|silence_ms| silence_ms % 500 == 370)
 }
 
 /// Returns the end of the span that starts the message, or the time of a violation that has no span.
 fn parse_end_time(violation: &Violation) -> f64 {
-    parse_number(violation, " to ", " s, ").unwrap_or(violation.time_s)
+    let has_span = violation.message.starts_with("From ");
+    (parse_number(violation, " s, ").filter(|_| has_span)).unwrap_or(violation.time_s)
 }
 
-fn parse_number(violation: &Violation, prefix: &str, suffix: &str) -> Option<f64> {
-    let text = violation.message.split_once(prefix)?.1;
-    text.split_once(suffix)?.0.parse().ok()
+/// Parses the word before the first `suffix` of the message.
+fn parse_number(violation: &Violation, suffix: &str) -> Option<f64> {
+    let text = violation.message.split_once(suffix)?.0;
+    text.rsplit(' ').next()?.parse().ok()
 }

@@ -16,10 +16,12 @@ const PROBE_INTERVAL: Micros = 5 * MILLISECOND;
 /// Above the priority of every thread of a station or a bus, so that no load of theirs counts as a stall.
 const PROBE_PRIORITY: libc::c_int = 50;
 /// The shortest lateness of a probe that is recorded.
-const MIN_LATENESS: Micros = 10 * MILLISECOND;
+const MIN_LATENESS: Micros = 15 * MILLISECOND;
 const STEAL_INTERVAL: Micros = 250 * MILLISECOND;
 /// The least steal of one core in one interval that is recorded. It can consist of delays that are too short for a probe.
 const MIN_STEAL: Micros = 100 * MILLISECOND;
+/// The time by which a stall is recorded: the longest that was seen, and one interval of the steal.
+const RECORDING_DELAY: Micros = 600 * MILLISECOND;
 const STEAL_TICK: Micros = 10 * MILLISECOND;
 
 static STALLS: Mutex<Vec<Stall>> = Mutex::new(Vec::new());
@@ -51,8 +53,7 @@ pub fn start_stall_monitor() {
 
 /// Returns the stalls that overlap `span`, with their times counted from `origin`, as those of `span` are.
 pub fn list_stalls(origin: Micros, span: &Range<Micros>) -> Vec<Stall> {
-    // A stall is recorded only after its end.
-    sleep_for(origin + span.end + STEAL_INTERVAL - read_observer_clock());
+    sleep_for(origin + span.end + RECORDING_DELAY - read_observer_clock());
     let mut stalls = STALLS.lock().unwrap().clone();
     for stall in &mut stalls {
         stall.span = stall.span.start - origin..stall.span.end - origin;

@@ -63,7 +63,7 @@ pub fn check_reception(
             .map_or(0, <[_]>::len);
         observations.truncate(ordered_count);
     }
-    let (mut table, mut max_excess_s, mut total_losses) = (String::new(), 0.0, [0.0; 2]);
+    let (mut table, mut second_excess_s, mut total_losses) = (String::new(), 0.0, [0.0; 2]);
     for segment in segments {
         let picture_interval = segment.picture_rate.recip().ceil() as usize;
         for second in segment.seconds.clone() {
@@ -97,9 +97,9 @@ pub fn check_reception(
             let sync_excess_s = sync_error_ms
                 .filter(|_| second != segment.seconds.start)
                 .map(|error_ms| (error_ms.abs() - MAX_SYNC_ERROR_MS) as f64 / 1000.0);
-            max_excess_s = (losses.iter().map(|loss| loss - MAX_SECOND_LOSS))
+            second_excess_s += (losses.iter().map(|loss| loss - MAX_SECOND_LOSS))
                 .chain(sync_excess_s)
-                .fold(max_excess_s, f64::max);
+                .fold(0.0, f64::max);
             total_losses = [SOUND, PICTURE]
                 .map(|track| total_losses[track] + losses[track] / second_count as f64);
             table +=
@@ -108,9 +108,9 @@ pub fn check_reception(
     }
     println!("{segments:?}\n{table}total losses {total_losses:.3?}");
     let total_excesses_s = total_losses.map(|loss| (loss - MAX_TOTAL_LOSS) * second_count as f64);
-    let excess_s = total_excesses_s.into_iter().fold(max_excess_s, f64::max);
+    let excess_s = total_excesses_s.into_iter().fold(second_excess_s, f64::max);
     if excess_s > 0.0 {
-        let failure = format!("a loss or a sync error is {excess_s:.3} s over its limit");
+        let failure = format!("the losses and sync errors are {excess_s:.3} s over their limits");
         expect_stall_in_playout(
             start_time..read_time(),
             (1000.0 * excess_s) as i64,
