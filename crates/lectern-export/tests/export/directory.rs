@@ -299,6 +299,7 @@ fn seminar_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() 
     file.summary.start_time += Duration::from_secs(4);
     file.summary.clock_id = file.summary.clock_id.map(|id| !id);
     seminar.files.push(file);
+    seminar.duration_ms += 4000;
     let options = build_options(directory.path());
     let job = ExportJob::start(seminar, options.clone()).unwrap();
     job.wait_for_result().unwrap();
