@@ -13,16 +13,23 @@ const TRACK_PID: u16 = 0x100;
 const MAX_CHUNK_BYTES: usize = TsPacket::SIZE - 4;
 /// ffmpeg reads up to 8 KiB to detect the packet size, before it returns the first packet.
 const TABLE_REPETITION_COUNT: usize = 22;
+/// DTS and TrueHD. Without [`BLU_RAY_REGISTRATION`], ffmpeg guesses their codec from more data than a live track's start has.
+const BLU_RAY_STREAM_TYPES: [u8; 2] = [0x82, 0x83];
+const BLU_RAY_REGISTRATION: &[u8] = b"\x05\x04HDMV";
 
 /// Returns the tables of a program that has only the stream of `entry`.
 pub(super) fn write_header(entry: &StreamEntry) -> Vec<u8> {
     let encode_pid = |pid: u16| (0xe000 | pid).to_be_bytes();
     let encode_length = |bytes: &[u8]| (0xf000 | bytes.len() as u16).to_be_bytes();
     let association = [[0, 1], encode_pid(MAP_PID)].concat();
+    let program_descriptors = match BLU_RAY_STREAM_TYPES.contains(&entry.stream_type) {
+        true => BLU_RAY_REGISTRATION,
+        false => &entry.program_descriptors,
+    };
     let map: [&[u8]; _] = [
         &encode_pid(Pid::STUFFING.into()),
-        &encode_length(&entry.program_descriptors),
-        &entry.program_descriptors,
+        &encode_length(program_descriptors),
+        program_descriptors,
         &[entry.stream_type],
         &encode_pid(TRACK_PID),
         &encode_length(&entry.descriptors),

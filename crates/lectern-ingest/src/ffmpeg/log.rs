@@ -16,6 +16,8 @@ const DAMAGE_MESSAGES: [&str; 3] = [
 ];
 /// What the H.265 decoder logs if a reference is missing, which is expected before its first keyframe.
 const MISSING_REFERENCE_MESSAGE: &str = "Could not find ref with POC";
+/// x265's default keyframe interval. A stream without a keyframe by then is taken to use intra refresh.
+const MAX_UNREFERENCED_PICTURE_COUNT: u32 = 250;
 /// The starts of the names of ffmpeg's pixel formats that may be transparent.
 const ALPHA_FORMATS: [&str; 9] = [
     "yuva", "ayuv", "gbrap", "ya", "rgba", "bgra", "argb", "abgr", "pal8",
@@ -42,6 +44,9 @@ pub struct LogParser {
     has_new_damage: bool,
     is_chain_damaged: bool,
     has_keyframes: bool,
+    /// Whether a reference has been missing since the last picture, and how many more pictures that withholds.
+    lacks_reference: bool,
+    withheld_picture_count: u32,
     pub(crate) has_alpha: bool,
     has_picture_stream: bool,
     /// The decoder for the last listed stream, if that is the first picture stream and is VP8 or VP9.
@@ -67,7 +72,7 @@ impl LogParser {
             return None;
         }
         self.has_new_damage |= DAMAGE_MESSAGES.iter().any(|text| line.contains(text));
-        self.has_new_damage |= self.has_keyframes && line.contains(MISSING_REFERENCE_MESSAGE);
+        self.lacks_reference |= self.has_keyframes && line.contains(MISSING_REFERENCE_MESSAGE);
         let error = line
             .split_once("[error] ")
             .or_else(|| line.split_once("[fatal] "));
@@ -84,6 +89,11 @@ impl LogParser {
                 let starts_chain = is_keyframe || picture_type == "I" && !self.has_keyframes;
                 self.is_chain_damaged &= !starts_chain;
                 self.is_chain_damaged |= std::mem::take(&mut self.has_new_damage);
+                self.withheld_picture_count = match std::mem::take(&mut self.lacks_reference) {
+                    true => MAX_UNREFERENCED_PICTURE_COUNT,
+                    false if is_keyframe => 0,
+                    false => self.withheld_picture_count.saturating_sub(1),
+                };
             }
             self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
         }
@@ -128,7 +138,7 @@ impl LogParser {
             size,
             is_interlaced: find_field(line, " i:")? != "P",
             matrix: self.matrix,
-            is_damaged: self.is_chain_damaged,
+            is_damaged: self.is_chain_damaged || self.withheld_picture_count > 0,
         };
         let fits = size.get_fit_factor(PictureSize::FULL_HD) >= 1.0;
         (fits && size == size.to_encodable()).then_some(format)
@@ -142,6 +152,20 @@ fn find_field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn missing_reference_does_not_freeze_a_stream_that_has_no_further_keyframe() {
+        let mut log = LogParser::default();
+        log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:1 type:I ");
+        log.parse_line("[hevc @ 0x1] [error] Could not find ref with POC 3");
+        let marker = &*SCALED_PICTURE_MARKER;
+        let line = format!("[showinfo @ 0x1] [info] n: 0 sar:{marker} s:64x48 i:P");
+        let first_index = (0..1000).find(|_| {
+            log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:0 type:P ");
+            !log.parse_line(&line).unwrap().is_damaged
+        });
+        assert_eq!(first_index, Some(MAX_UNREFERENCED_PICTURE_COUNT));
+    }
 
     #[test]
     fn damage_lasts_until_a_keyframe_and_not_just_an_i_picture() {

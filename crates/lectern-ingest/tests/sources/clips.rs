@@ -21,6 +21,19 @@ fn wait_for_sound(recorder: &Recorder, duration_s: f32) -> Duration {
 }
 
 #[test]
+fn dts_and_truehd_in_a_transport_stream_are_audible() {
+    for codec in ["dca", "truehd"] {
+        let bytes = encode_bytes(&format!(
+            "-f lavfi -i sine=r=48000 -ac 2 -t 1 -c:a {codec} -strict -2 -f mpegts"
+        ));
+        let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Audio]);
+        wait_for_sound(&recorder, 0.5);
+        let level = recorder.get_peak_level();
+        assert!((0.07..0.11).contains(&level), "{codec}: {level}");
+    }
+}
+
+#[test]
 fn mpeg_audio_continues_when_its_sample_rate_changes() {
     let source = describe_gray_source(25, "60");
     for codec in ["mp2", "libmp3lame"] {
