@@ -161,6 +161,20 @@ describe("the status that a classroom shows", () => {
     assert.doesNotMatch(await bob.locator("#messages").textContent(), /restarted/);
   });
 
+  it("lists a question after the request for the list has failed", async () => {
+    const page = await openStudentPage(browser, hall.station.classroomUrl);
+    await page.locator("aside:not([inert]) #student-name").fill("Cy");
+    await waitForInputToSettle();
+    await page.route("**/api/questions", (route) =>
+      route.request().method() === "GET" ? route.abort() : route.continue(),
+    );
+    await Promise.all([page.waitForEvent("requestfailed"), tapSettled(page.locator("#hand"))]);
+    await page.unroute("**/api/questions");
+    await tapSettled(page.locator("#own-questions").getByRole("button", { name: "Withdraw" }));
+    await page.locator("#own-questions li").waitFor({ state: "detached" });
+    await page.close();
+  });
+
   it("tells a called student of a campus that is on air, and keeps the hand from the operator's button", async () => {
     await hall.station.sendRequest("POST", "floor");
     await hall.waitForState(({ own }) => own.floor === "on_air");

@@ -46,6 +46,8 @@ export class QuestionsView {
   /** @type {StudentQuestion[]} */
   #questions = [];
   #isChanging = false;
+  /** Whether a request has failed since `#questions` were loaded, so that the station may have others. */
+  #isOutdated = false;
   /** The connection during which `#questions` were loaded. */
   #connectionCount = 0;
 
@@ -59,8 +61,9 @@ export class QuestionsView {
     };
     findElement("#hand").onclick = () => this.#runExclusively(() => this.#toggleHand());
     // A failed poll needs no notice, because the stage reports a station that does not respond.
-    const pollQuestions = () => this.#loadQuestions().catch(console.debug);
-    setInterval(() => session.isConnected && this.#questions.some(canChange) && pollQuestions(), POLL_INTERVAL_MS);
+    const pollQuestions = () => this.#loadQuestions().catch(() => (this.#isOutdated = true));
+    const needsPoll = () => this.#isOutdated || this.#questions.some(canChange);
+    setInterval(() => session.isConnected && needsPoll() && pollQuestions(), POLL_INTERVAL_MS);
     pollQuestions();
   }
 
@@ -111,7 +114,14 @@ export class QuestionsView {
   async #runExclusively(action) {
     if (this.#isChanging) return;
     this.#isChanging = true;
-    await action().finally(() => (this.#isChanging = false));
+    try {
+      await action();
+    } catch (error) {
+      this.#isOutdated = true;
+      throw error;
+    } finally {
+      this.#isChanging = false;
+    }
   }
 
   #findHand() {
@@ -126,7 +136,7 @@ export class QuestionsView {
     // Without a new connection, the student has withdrawn it in another tab.
     const { connectionCount, isConnected, isSocketOpen } = this.#session;
     const isReconnected = this.#connectionCount !== connectionCount || !isConnected || !isSocketOpen;
-    [this.#questions, this.#connectionCount] = [questions, connectionCount];
+    [this.#questions, this.#connectionCount, this.#isOutdated] = [questions, connectionCount, false];
     if (lost.length === 0 || !isReconnected) return;
     showNotice("The station restarted and no longer has your question. Please ask again.");
     if (this.#textInput.value === "") this.#setText(lost.find(({ text }) => text)?.text ?? "");
