@@ -57,6 +57,12 @@ export class DeckTools {
     const shownDeck = this.#sources.isDeckShown && !isListening ? deck : null;
     const hasThumbnails = shownDeck !== null && this.#hasThumbnails[this.#viewMode];
     findElement("#slide-tools").hidden = !shownDeck;
+    // A key that is meant for another speaker's slides must not broadcast a page of this deck.
+    const isBrowsing = !this.#session.isPresenting || document.querySelector("#history-tools.not-live") !== null;
+    findElement("#slide-tools").toggleAttribute(
+      "data-ignores-keys",
+      isBrowsing && this.#stage.speaker?.isOwn === false,
+    );
     findElement("#paused-deck").hidden = !deck?.is_uploaded || shownDeck !== null;
     setText("#paused-deck-name", deck ? `${deck.name}, slide ${page} of ${deck.page_count}` : "");
     setText("#slide-position", deck ? `Slide ${page} of ${deck.page_count}` : "");

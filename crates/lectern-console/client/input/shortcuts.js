@@ -6,7 +6,7 @@
  * `COMMIT_DELAY_MS`, and is cancelled if it turns out to begin a word. `data-shortcut` changes that:
  * an `immediate` shortcut is harmless and does not wait, and an `isolated` one, which changes what is
  * on air, also needs that interval without another character before it. A digit that is not part of a
- * word goes to the field with `data-digits`.
+ * word goes to the field with `data-digits`. The buttons inside an element with `data-ignores-keys` have no keys.
  */
 
 import { createElement, findElement } from "../dom.js";
@@ -37,8 +37,9 @@ const isCharacter = ({ key }) => key.length === 1 || key === "Dead";
 
 /** @param {string} shortcut */
 function findButton(shortcut) {
-  const buttons = [...document.querySelectorAll("button")].filter((button) =>
-    button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut),
+  const buttons = [...document.querySelectorAll("button")].filter(
+    (button) =>
+      button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut) && !button.closest("[data-ignores-keys]"),
   );
   // Of two buttons with one key, the presenter's comes first, and it is not in the stage.
   const availableButtons = buttons.filter(isAvailable);
