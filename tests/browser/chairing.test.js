@@ -138,6 +138,22 @@ describe("chairing a class", () => {
     await clickSettled(findButton(lecturer.page, "Keep a slot free"));
   });
 
+  it("does not count down behind an element in full screen, such as a clip's player", async () => {
+    const { grant } = await panelist.getOwnStatus();
+    await panelist.page.locator("#stage").evaluate((stage) => {
+      return stage.appendChild(document.createElement("video")).requestFullscreen();
+    });
+    await lecturer.station.sendRequest("PUT", `slots/${Number.parseInt(grant)}/request`, { action: "release" });
+    await panelist.waitForState(({ own }) => own.countdown?.status === "no_console");
+    await lecturer.station.sendRequest("DELETE", `slots/${Number.parseInt(grant)}/request`);
+    await panelist.page.locator("#countdown").waitFor({ state: "hidden" });
+    await panelist.page.evaluate(async () => {
+      const player = document.fullscreenElement;
+      await document.exitFullscreen();
+      player.remove();
+    });
+  });
+
   it("counts down at a console, and tells the presenter of a refusal or a missing console", async () => {
     const { page } = lecturer;
     await clickSettled(findButton(findTile(page, "Liège"), "Ask to release"));

@@ -74,7 +74,10 @@ export class Prompts {
     setText("#comply", isMute ? "Mute now" : "Release now");
     setText("#decline-countdown", isMute ? "Keep talking" : "Stay on air");
     // A user who cannot see or press the buttons must not lose the floor.
-    const isShown = document.visibilityState === "visible" && !document.querySelector("dialog[open]");
+    const isCovered =
+      document.querySelector("dialog[open]") ||
+      document.fullscreenElement?.contains(findElement("#countdown")) === false;
+    const isShown = document.visibilityState === "visible" && !isCovered;
     if (isShown && performance.now() - this.#confirmationTime >= CONFIRMATION_INTERVAL_MS) {
       this.#confirmationTime = performance.now();
       sendCommand("PUT", `countdowns/${id}/shown`).catch(console.debug);
