@@ -9,3 +9,5 @@
 **Fix.** The field makes the change relative, as `add` and `remove` do.
 
 **Test.** `mute_of_the_screens_sound_switches_no_input_on`.
+
+A model that tested the fix found that `"mute_screen_sound": false`, or `captured`, alone still selected every input. Only a body without any field does now. The same test covers that.

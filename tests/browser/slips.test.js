@@ -352,6 +352,24 @@ describe("a slip of a finger", () => {
     assert.deepEqual(page.errors.splice(0), ["Cannot use the microphone: none is connected."]);
   });
 
+  it("keeps the slot if the microphone's prompt is dismissed while the station's input speaks", async () => {
+    const page = await student.openConsole();
+    await page.evaluate(() => {
+      localStorage.setItem("device.audio", "default");
+      const createPrompt = (_, reject) =>
+        (window.dismissPrompt = () => reject(new DOMException("", "NotAllowedError")));
+      navigator.mediaDevices.getUserMedia = () => new Promise(createPrompt);
+    });
+    await clickButton(page, "Request floor");
+    await student.waitForMedia("");
+    await student.station.sendRequest("PATCH", "floor", { add: ["audio"] });
+    await page.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.includes("audio"));
+    await page.evaluate(() => window.dismissPrompt());
+    await waitForInputToSettle();
+    assert.deepEqual((await student.getOwnStatus()).requested_media, ["audio"]);
+    assert.equal(page.errors.splice(0).length, 1);
+  });
+
   it("shows a description that is saved while another station presents, and forgets a cancelled draft", async () => {
     await saveDescription(await lecturer.presentSlides(), "Erasure codes");
     const page = await student.openConsole();

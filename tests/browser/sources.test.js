@@ -139,6 +139,21 @@ describe("the choice of sources", () => {
     await waitForCode((code) => code === 60);
   });
 
+  it("shares a screen that is picked after the end of a clip", async () => {
+    const page = await presentSlides();
+    await openClip(page);
+    await page.evaluate(() => {
+      const { getDisplayMedia } = navigator.mediaDevices;
+      navigator.mediaDevices.getDisplayMedia = () =>
+        new Promise((resolve) => (window.pickScreen = resolve)).then(getDisplayMedia);
+    });
+    await clickButton(page, "Share");
+    await page.waitForFunction(() => "pickScreen" in window);
+    await page.locator("#clip-player").dispatchEvent("ended");
+    await page.evaluate(() => window.pickScreen());
+    await waitForCode(isShare);
+  });
+
   it("leaves the slides of a closed tab off air with the next request", async () => {
     const page = await presentSlides();
     // Chromium sometimes ends a tab's devices before the tab, which is no mute.
@@ -320,6 +335,18 @@ describe("the choice of sources", () => {
     await waitForInputToSettle();
     assert.ok(await page.locator("#slide-tools").isHidden());
     await page.close();
+  });
+
+  it("turns no page of its own deck with a key after a hand-over", async () => {
+    await viewer.station.sendRequest("DELETE", "presenter");
+    const page = await presentSlides();
+    await lecturer.station.sendRequest("DELETE", "presenter");
+    await viewer.takePresenterRole();
+    await waitForText(page, "#stage-speaker", "Mons");
+    await waitForInputToSettle();
+    await page.keyboard.press("End");
+    await waitForInputToSettle();
+    assert.equal((await lecturer.station.getState()).deck.page, 1);
   });
 
   it("keeps the presenter's own slide on its stage when another screen is heard first", async () => {

@@ -214,6 +214,19 @@ describe("the captures of a laptop", () => {
     assert.equal((await campus.getOwnStatus()).requested_media, null);
   });
 
+  it("return after a reload of a page that stored no request number, as that of 0.4.0", async () => {
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
+    await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+    await laptop.goto(`${relay.url}/logo.svg`);
+    await waitForCaptures("");
+    await laptop.evaluate(() => {
+      const request = JSON.parse(sessionStorage.getItem("floor.request"));
+      sessionStorage.setItem("floor.request", JSON.stringify({ ...request, requestNumber: undefined }));
+    });
+    await laptop.goto(relay.url);
+    await waitForCaptures("audio");
+  });
+
   it("do not join a later request when a tab that left before its grant is opened again", async () => {
     await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
     await laptop.goto(`${relay.url}/logo.svg`);
@@ -227,6 +240,29 @@ describe("the captures of a laptop", () => {
     await laptop.waitForFunction(() => sessionStorage.getItem("floor.request") === "null");
     const { requested_media: media, captured_media: capturedMedia } = await campus.getOwnStatus();
     assert.deepEqual([media, capturedMedia], [[], []]);
+  });
+
+  it("add no slides to a later request when they end off air", async () => {
+    await openSlides(laptop, [5]);
+    await laptop.locator('#screen img[alt="Slide 1"]').waitFor();
+    await laptop.evaluate(async () => {
+      const stream = await navigator.mediaDevices.getDisplayMedia();
+      [window.sharedTrack] = stream.getTracks();
+      navigator.mediaDevices.getDisplayMedia = async () => stream;
+    });
+    await clickButton(laptop, "Share");
+    await waitForCaptures("audio,screen");
+    const restoreConnections = relay.dropConnections();
+    await campus.waitForState(({ own }) => own.requested_media === null);
+    restoreConnections();
+    await waitForCaptures("audio,screen");
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    await campus.station.sendRequest("POST", "floor", { media: [] });
+    await laptop.locator("#floor-lost").waitFor({ state: "hidden" });
+    await laptop.evaluate(() => window.sharedTrack.dispatchEvent(new Event("ended")));
+    await campus.waitForState(({ own }) => !own.captured_media.includes("screen"));
+    await waitForInputToSettle();
+    assert.deepEqual((await campus.getOwnStatus()).requested_media, []);
   });
 
   it("do not go on air with the hall's request after their own has ended", async () => {

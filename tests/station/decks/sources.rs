@@ -90,6 +90,23 @@ fn replaced_capture_is_closed_with_its_code() {
 }
 
 #[test]
+#[should_panic(expected = "a replaced capture resumed")]
+fn known_issue_replaced_capture_resumes_after_a_restart_without_the_state_directory() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let _captures =
+        ["laptop", "hall"].map(|id| lecturer.open_capture(&format!("screen?capture_id={id}")));
+    drop(lecturer);
+    _ = fs::remove_dir_all(network.get_path("state"));
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let mut capture = lecturer.open_capture("screen?capture_id=laptop&is_resumed=true");
+    assert!(
+        capture.read().unwrap().is_close(),
+        "a replaced capture resumed"
+    );
+}
+
+#[test]
 fn capture_that_fails_in_its_handshake_leaves_the_room_microphone_off() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let lecturer = DeckStation::start(&mut network, 0, "--audio-input generated");

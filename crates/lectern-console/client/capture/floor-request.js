@@ -134,8 +134,9 @@ export class FloorRequest {
     if (!saved) return;
     const { isFloorRequested, state } = this.#session;
     const isRestarted = saved.processId !== state.process_id;
+    const { request_number: requestNumber } = state.own;
     const isOtherRequest =
-      saved.requestNumber !== state.own.request_number || (saved.grant && saved.grant !== state.own.grant);
+      (saved.requestNumber ?? requestNumber) !== requestNumber || (saved.grant && saved.grant !== state.own.grant);
     if (!isRestarted && isFloorRequested && isOtherRequest) return this.#forgetRequest();
     if (saved.captured.includes("screen") && getSelection("screen") === "browser") {
       const sharing = saved.isClip ? "clip" : "screen";
@@ -227,9 +228,9 @@ export class FloorRequest {
         const mayBeCaptured = (/** @type {MediaKind} */ kind) =>
           !sources.capturedKinds.includes(kind) && (capturedMedia.includes(kind) || !requestedMedia?.includes(kind));
         if (!isCancelled()) await Promise.all(listMedia().filter(mayBeCaptured).map(endOtherCapture));
-        const mute = { mute_screen_sound: saved.isScreenSoundMuted };
-        if (isCancelled() || (await sources.sendChange({ add: listMedia(), ...mute })) || isCancelled()) return;
-        await sources.sendSources("POST", { media: listMedia(), ...mute });
+        // Another computer may make the request at the same time.
+        const body = { add: listMedia(), mute_screen_sound: saved.isScreenSoundMuted };
+        if (!isCancelled()) await sources.sendSources("POST", body);
       });
       if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");
       if (isDeckLate && (await session.waitUntil(isDeckReady, DECK_TIMEOUT_MS))) {
@@ -283,7 +284,11 @@ export class FloorRequest {
     try {
       await this.#sources.enable("audio");
     } catch (error) {
-      if (!isPresenter && !this.#sources.isEnabled("video") && !this.#sources.isEnabled("screen")) {
+      const isUsed =
+        isPresenter ||
+        this.#session.state.own.presenter !== "idle" ||
+        MEDIA_KINDS.some((kind) => this.#sources.isEnabled(kind));
+      if (this.#sources.isFloorExpected && !isUsed) {
         showNotice("There is nothing to send, so the floor request was cancelled.", "info");
         await this.release();
       }

@@ -18,7 +18,7 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @typedef {object} SavedRequest
  * @property {string} processId The station's process that had the request.
  * @property {number} time When the station last reported it, on the wall clock. It is 0 once the station has ended it.
- * @property {number | null} requestNumber Its number in that process. It is 0 once it has ended, and null while it is repeated.
+ * @property {number | null} requestNumber Its number in that process. It is 0 once it has ended, and null while it is unknown.
  * @property {string | null} grant
  * @property {number} choiceRevision The revision of the users' choices that it describes.
  * @property {MediaKind[]} media
@@ -102,7 +102,7 @@ export async function discardCopiedRequest() {
 export function loadRequest() {
   const request = JSON.parse(sessionStorage.getItem(REQUEST_KEY) ?? "null");
   // A page of an earlier version stored fewer fields.
-  return request && { media: [], foreign: [], time: 0, choiceRevision: 0, requestNumber: 0, ...request };
+  return request && { media: [], foreign: [], time: 0, choiceRevision: 0, requestNumber: null, ...request };
 }
 
 /** @param {SavedRequest | null} request */

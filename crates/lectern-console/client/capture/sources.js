@@ -292,13 +292,22 @@ export class Sources {
 
   /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
   stopSharing() {
+    const media = this.#session.state.own.requested_media;
+    // The request that had the slides has ended, and this one belongs to another client.
+    if (media && !media.includes("screen") && !this.isFloorExpected) this.#interruptedDeck = null;
     return this.isDeckInterrupted ? this.resumeDeck(this.#interruptedDeck) : this.disable("screen");
   }
 
-  /** The end of a clip is no choice of the user, so it does not cancel the upload of the next slides. */
-  #followScreenEnd() {
+  /** The end of a clip is no choice of the user, so it cancels neither an upload of slides nor an open picker. */
+  async #followScreenEnd() {
     const isUploading = this.#uploadSignal && this.#uploadSignal === this.#starts.get("screen")?.signal;
-    return isUploading ? this.#closeCapture("screen") : this.stopSharing();
+    if (isUploading) return this.#closeCapture("screen");
+    const player = this.clipPlayer;
+    if (player && this.isStarting("screen")) {
+      await this.#session.waitUntil(() => !this.isStarting("screen"), Infinity);
+      if (this.clipPlayer !== player) return;
+    }
+    return this.stopSharing();
   }
 
   /** @param {DeckState | null} deck Becomes the choice for the screen. */
@@ -358,6 +367,10 @@ export class Sources {
       if (!(await startInput(signal))) return false;
       if (!signal.aborted) await this.sendChange({ add: [kind] });
       return !signal.aborted;
+    } catch (error) {
+      // The permission prompt of a cancelled start stays open, and may be dismissed at any later time.
+      if (signal.aborted) return false;
+      throw error;
     } finally {
       if (!signal.aborted) this.#starts.delete(kind);
     }

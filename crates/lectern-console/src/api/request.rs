@@ -11,6 +11,9 @@ use super::Area;
 pub struct FloorRequest {
     /// The sources to send. `None` selects every configured input.
     pub media: Option<MediaSet>,
+    /// Sources to send besides `media`, or without it besides those of the current request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub add: Option<MediaSet>,
     /// Takes the screen's sound off the air until the request has `audio`.
     #[serde(default)]
     pub mute_screen_sound: bool,
@@ -32,17 +35,16 @@ pub struct SourceChange {
     /// The sources to switch off. It takes precedence over `media` and `add`.
     pub remove: Option<MediaSet>,
     /// See [`FloorRequest::mute_screen_sound`].
-    #[serde(default)]
-    pub mute_screen_sound: bool,
+    pub mute_screen_sound: Option<bool>,
     /// The media that the client captures. They are not added while the station would send its input instead.
-    #[serde(default)]
-    pub captured: MediaSet,
+    pub captured: Option<MediaSet>,
 }
 
 impl SourceChange {
     /// Returns the sources that a request for `current` has after this change.
     pub(crate) fn apply(self, current: MediaSet, configured: MediaSet) -> MediaSet {
-        let is_relative = self.add.or(self.remove).is_some() || self.mute_screen_sound;
+        let is_relative = self.add.or(self.remove).or(self.captured).is_some()
+            || self.mute_screen_sound.is_some();
         let base = self
             .media
             .unwrap_or(if is_relative { current } else { configured });

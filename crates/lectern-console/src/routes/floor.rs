@@ -73,12 +73,19 @@ async fn request_floor(
     Query(query): Query<FloorQuery>,
     JsonBody(request): JsonBody<FloorRequest>,
 ) -> CommandResult {
-    let media = request.media.unwrap_or_else(|| station.get_default_media());
+    let default_media = station.get_default_media();
+    let change = SourceChange {
+        media: request.media,
+        add: request.add,
+        ..SourceChange::default()
+    };
+    let select_media =
+        |current: Option<_>| Some(change.apply(current.unwrap_or_default(), default_media));
     // A request that a countdown ended has left its owners behind.
     if station.get_requested_media().is_none() {
         lease.clear();
     }
-    station.update_floor_request(request.mute_screen_sound, request.captured, |_| Some(media))?;
+    station.update_floor_request(request.mute_screen_sound, request.captured, select_media)?;
     add_lease_owner(station, &lease, query.client_id);
     Ok(Json(json!({})))
 }
@@ -107,7 +114,9 @@ async fn change_sources(
 ) -> CommandResult {
     let default_media = station.get_default_media();
     let select_media = |current: Option<_>| Some(change.apply(current?, default_media));
-    if !station.update_floor_request(change.mute_screen_sound, change.captured, select_media)? {
+    let mutes_screen_sound = change.mute_screen_sound.unwrap_or_default();
+    let captured_media = change.captured.unwrap_or_default();
+    if !station.update_floor_request(mutes_screen_sound, captured_media, select_media)? {
         return Err(ApiError::new(
             StatusCode::CONFLICT,
             "this station has not requested the floor",

@@ -212,10 +212,26 @@ fn change_of_sources_undoes_no_concurrent_mute() {
 }
 
 #[test]
+fn two_clients_that_repeat_one_request_keep_each_others_sources() {
+    let station = TestStation::start(|options, _| options.audio_input = Some(InputSpec::Generated));
+    for body in [r#"{"add": ["video"]}"#, r#"{"add": ["screen"]}"#] {
+        station.send_request("POST /api/floor", body);
+    }
+    let own = station.send_request("GET /api/floor", "").parse_json();
+    assert_eq!(own["requested_media"], json!(["video", "screen"]));
+}
+
+#[test]
 fn mute_of_the_screens_sound_switches_no_input_on() {
     let station = TestStation::start(|options, _| options.audio_input = Some(InputSpec::Generated));
     station.send_request("POST /api/floor", r#"{"media": []}"#);
-    station.send_request("PATCH /api/floor", r#"{"mute_screen_sound": true}"#);
+    for body in [
+        r#"{"mute_screen_sound": false}"#,
+        r#"{"captured": []}"#,
+        r#"{"mute_screen_sound": true}"#,
+    ] {
+        station.send_request("PATCH /api/floor", body);
+    }
     let own = station.send_request("GET /api/floor", "").parse_json();
     assert_eq!(own["requested_media"], json!([]));
     assert_eq!(own["screen_sound_muted"], true);
