@@ -18,4 +18,4 @@ their missing frames, as when a listener waits for frames that the sender delive
 in recordings too. Audio is now skipped only after 1 s, and receivers drop what is late for them. The test is `senders_pause_loses_no_audio_that_a_long_playout_delay_can_play`.
 
 **Still open.** A receiver drops only the frames whose deadline passes during its stall (`receivers_pause_loses_only_the_frames_whose_deadline_passes_in_it`), and no priority helps while a hypervisor stalls the core.
-Earlier output would, but the RTP output is paced and the console's buffer is meant to stay under 40 ms. `known_issue_receivers_pause_of_60_ms_loses_audio` shows it. The three tests are unchanged, and can still fail.
+Earlier output would, but the RTP output is paced and the console's buffer is meant to stay under 40 ms. `known_issue_receivers_pause_of_60_ms_loses_audio` shows it. The three tests may fail only [in a measured stall](bug-host-stalls-fail-tests.md).

@@ -39,3 +39,6 @@ at up to 26% steal it had 65 violations of `media_continuity` and no `host_overl
 | 92005, H.264 | 44% | 249 of `media_continuity` |
 
 The three `agreement` violations that were read in the second run were late records of one step, 1 s after a speaker's pause. All listeners take that step at once, so its own cost may add to the stall. That is not measured.
+
+**The mark since then** uses the [probes of all tests](bug-host-stalls-fail-tests.md). It is narrower in that it excuses no wrong holder or repeated frame, needs a stall in each second of a long violation, and judges the second of each violation past the 50 that are quoted.
+It is wider in that the 100 ms may add up over 8 s, the limit of 300 is per stalled core, a late frame needs only a stall of half its lateness, and a late RTP output is expected too.

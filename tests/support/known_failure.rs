@@ -175,7 +175,9 @@ fn parse_error(violation: &Violation) -> Option<Micros> {
         "media_continuity" if message.is_empty() => 0.0,
         "media_continuity" => {
             let due_count = parse(" frames due")?;
-            3000.0 * (1.0 - parse(&format!(" of the {due_count} frames due"))? / due_count)
+            let output_count = parse(&format!(" of the {due_count} frames due"))?;
+            // A stall costs frames up to three times: at the sender, at the receiver, and through the uncertainty of a new receiver's clock.
+            3000.0 * (1.0 - output_count / due_count) / 3.0
         }
         "agreement" | "late_join" | "screen_freshness" => {
             1000.0 * (parse_end_time(violation) - violation.time_s)
