@@ -8,7 +8,7 @@ use lectern_trace::scenario::Profile;
 use lectern_types::MediaKind;
 use serde_json::json;
 
-use super::{DeckStation, create_blank_deck};
+use super::{DeckStation, create_blank_deck, wait_for_saved_page};
 use crate::media::read_time;
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{Signal, wait_until};
@@ -112,6 +112,44 @@ fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
     fs::remove_file(network.get_path("stalled")).unwrap();
     lecturer.wait_for_page(1400);
     assert!(is_shown, "an image waited for its stalled disk");
+}
+
+/// A mount hides the uploaded images in the same way, until a page turn has copied them.
+#[test]
+#[should_panic(expected = "the page is not read again")]
+fn known_issue_uploaded_image_that_a_mount_hid_is_not_read_again() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let command_line = "ffmpeg -f lavfi -i testsrc2=s=64x48 -frames:v 1 image.png";
+    run_to_success(&mut network.create_command(command_line));
+    let (image, mut body) = (fs::read(network.get_path("image.png")).unwrap(), Vec::new());
+    for number in 1..=1500 {
+        let header = format!(
+            "--B\r\nContent-Disposition: form-data; name=\"file\"; filename=\"{number:04}.png\"\r\n\r\n"
+        );
+        body.extend([header.as_bytes(), &image, b"\r\n"].concat());
+    }
+    body.extend(b"--B--\r\n");
+    let request = ureq::put(format!("http://{}/api/deck", lecturer.console))
+        .header("Content-Type", "multipart/form-data; boundary=B");
+    request.config().proxy(None).build().send(&body).unwrap();
+    wait_for_saved_page(&network, 1);
+    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+    // This file delays the copy until the page has been read.
+    fs::write(network.get_path("state"), "").unwrap();
+    // This page is too far from the first to have been prepared.
+    lecturer.turn_page(1400);
+    let has_failed =
+        || (lecturer.get_deck().problems.iter()).any(|problem| problem.contains("cannot be shown"));
+    wait_until("the page has failed", TIMEOUT, || {
+        has_failed().then_some(())
+    });
+    fs::remove_file(network.get_path("state")).unwrap();
+    lecturer.turn_page(1);
+    wait_for_saved_page(&network, 1);
+    lecturer.turn_page(1400);
+    wait_for_saved_page(&network, 1400);
+    assert!(!has_failed(), "the page is not read again");
 }
 
 #[test]
