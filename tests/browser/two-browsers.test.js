@@ -85,7 +85,7 @@ describe("the captures of a laptop", () => {
     await clickButton(laptop, "Share");
     await campus.waitForMedia("audio,screen");
     await waitForText(laptop, "#floor-phase", "On air");
-    await laptop.locator('#share-display[aria-pressed="true"]').waitFor();
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 2);
     await campus.station.sendRequest("POST", "floor", { media: ["audio", "screen"] });
     const restoreConnections = relay.dropConnections();
     await waitForCaptures("");
@@ -118,6 +118,39 @@ describe("the captures of a laptop", () => {
     await waitForMicrophoneEnd();
     const { requested_media: media, captured_media: capturedMedia } = await campus.getOwnStatus();
     assert.deepEqual([media, capturedMedia], [null, []]);
+  });
+
+  it("do not return into a request that was muted after the restart", async () => {
+    const restoreConnections = await restartWhileDisconnected(() => {});
+    await hall.close();
+    await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+    await campus.station.sendRequest("PATCH", "floor", { remove: ["audio"] });
+    restoreConnections();
+    await campus.waitForState(({ own }) => own.requested_media.includes("screen"));
+    await waitForMicrophoneEnd();
+    assert.deepEqual((await campus.getOwnStatus()).requested_media, ["screen"]);
+    assert.equal(await laptop.evaluate(() => localStorage.getItem("source.audio")), "off");
+  });
+
+  it("do not request the floor again if it was released after the restart", async () => {
+    const restoreConnections = await restartWhileDisconnected(() => {});
+    await campus.station.sendRequest("POST", "floor", { media: [] });
+    await campus.station.sendRequest("DELETE", "floor");
+    restoreConnections();
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    assert.equal((await campus.getOwnStatus()).requested_media, null);
+  });
+
+  it("known issue: the laptop takes the presenter role again that was given up before a restart", async () => {
+    await campus.takePresenterRole();
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.isPresenter);
+    const restoreConnections = await restartWhileDisconnected(() => campus.station.sendRequest("DELETE", "presenter"));
+    restoreConnections();
+    await campus.waitForMedia("audio,screen");
+    const { presenter } = await campus
+      .waitForState(({ own }) => own.floor === "on_air")
+      .then(() => campus.getOwnStatus());
+    assert.throws(() => assert.equal(presenter, "idle"), assert.AssertionError);
   });
 
   it("do not take the air from the room's microphone after a restart without the stored choices", async () => {

@@ -183,13 +183,8 @@ interface OwnStatus {
   captured_media: MediaKind[];
   screen_sound_muted: boolean;
   request_number: number | null;
-  choice_revision: number;
-  earlier_choices: {
-    revision: number;
-    media: MediaKind[] | null;
-    captured_media: MediaKind[];
-    screen_sound_muted: boolean;
-  };
+  choices: SourceChoices;
+  earlier_choices: SourceChoices;
   media_rates: { video_kbps: number };
   playout_delay_ms: number;
 }
@@ -281,3 +276,12 @@ declare class AudioWorkletProcessor {
   port: MessagePort;
 }
 declare function registerProcessor(name: string, processor: typeof AudioWorkletProcessor): void;
+
+interface SourceChoices {
+  revision: number;
+  media: MediaKind[] | null;
+  captured_media: MediaKind[];
+  screen_sound_muted: boolean;
+  release_revision: number;
+  removal_revisions: number[];
+}

@@ -39,11 +39,11 @@ impl StationHandle {
         (self.0).access_driver(|driver| driver.choice_file.is_needed = true);
     }
 
-    /// Returns the revision of the current choices, and the choices at the end of the previous process.
-    pub fn get_source_choices(&self) -> (u64, SourceChoices) {
+    /// Returns the current choices, and those at the end of the previous process.
+    pub fn get_source_choices(&self) -> (SourceChoices, SourceChoices) {
         let driver = self.0.lock_driver();
-        let revision = driver.inputs.capture_claims.record.choices.revision;
-        (revision, driver.choice_file.earlier_choices)
+        let choices = driver.inputs.capture_claims.record.choices;
+        (choices, driver.choice_file.earlier_choices)
     }
 
     /// Opens this station's file `name` in the state directory. A stalled disk delays this briefly.

@@ -167,8 +167,7 @@ export class FloorRequest {
    * @param {boolean} isOwner Whether this tab made it.
    */
   async #followRestart(earlierRequest, isOwner) {
-    const { earlier_choices: choices } = this.#session.state.own;
-    const saved = applyMissedChoices(earlierRequest, choices, this.#sources.replacedKinds);
+    const saved = applyMissedChoices(earlierRequest, this.#session.state, this.#sources.replacedKinds);
     if (isOwner && canRepeatAutomatically(saved)) {
       showNotice("The station restarted. This page has requested the floor again.", "info");
       await this.#repeatRequest(saved);

@@ -2,6 +2,7 @@
 
 import { CLIENT_ID } from "../api.js";
 import { getSelection, saveSelection } from "./selection.js";
+import { MEDIA_KINDS } from "./sources.js";
 
 /** Holds a `SavedRequest` while this tab has a floor request. */
 const REQUEST_KEY = "floor.request";
@@ -45,7 +46,7 @@ export function describeRequest({ state, updateWallTime }, sources) {
     time: updateWallTime,
     requestNumber: own.request_number,
     grant: own.grant,
-    choiceRevision: own.choice_revision,
+    choiceRevision: own.choices.revision,
     media: own.requested_media ?? [],
     foreign: own.captured_media.filter((kind) => getSelection(kind) !== "browser"),
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
@@ -59,13 +60,21 @@ export function describeRequest({ state, updateWallTime }, sources) {
 }
 
 /**
- * Returns `request` without what users undid while this tab was disconnected from the previous process.
+ * Returns `request` without what users undid while this tab was disconnected, before or after the restart.
  * @param {SavedRequest} request
- * @param {OwnStatus["earlier_choices"]} choices
+ * @param {StationState} state
  * @param {Set<MediaKind>} replacedKinds The captures of this tab that the station has refused.
  * @returns {SavedRequest}
  */
-export function applyMissedChoices(request, choices, replacedKinds) {
+export function applyMissedChoices(request, { own, seminar_ended: isSeminarEnded }, replacedKinds) {
+  const { choices: newestChoices, earlier_choices: choices } = own;
+  const isReleased = newestChoices.release_revision > request.choiceRevision;
+  if (isReleased || (isSeminarEnded && request.isPresenter && !request.isSeminarEnded)) {
+    return { ...request, time: 0, isSeminarEnded: request.isPresenter && isSeminarEnded };
+  }
+  for (const [index, kind] of MEDIA_KINDS.entries()) {
+    if (newestChoices.removal_revisions[index] > request.choiceRevision) saveSelection(kind, "off");
+  }
   const { revision, media: chosenMedia, captured_media: chosenCaptures } = choices;
   if (revision <= request.choiceRevision) return request;
   if (!chosenMedia) return { ...request, time: 0 };

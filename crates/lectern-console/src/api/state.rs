@@ -211,9 +211,9 @@ pub struct OwnStatus {
     /// Whether the screen's sound is off air until the floor request has `audio`.
     #[serde(default)]
     pub screen_sound_muted: bool,
-    /// Increases whenever a user changes the request or its sources, also across restarts.
+    /// The request and its sources as users last chose them.
     #[serde(default)]
-    pub choice_revision: u64,
+    pub choices: SourceChoices,
     /// What users had chosen when the previous process ended.
     #[serde(default)]
     pub earlier_choices: SourceChoices,
@@ -236,7 +236,7 @@ impl StateResponse {
             FloorStatus::OnAir(_) | FloorStatus::NoEcho(_) => (FloorPhase::OnAir, None),
         };
         // A client must not see a revision without the choices that it counts.
-        let (choice_revision, earlier_choices) = station.get_source_choices();
+        let (choices, earlier_choices) = station.get_source_choices();
         let (requested_media, request_number) = station.get_floor_request().unzip();
         Self {
             name: info.name.clone(),
@@ -296,7 +296,7 @@ impl StateResponse {
                 configured_inputs: info.configured_inputs,
                 captured_media: station.get_captured_media(),
                 screen_sound_muted: station.is_screen_sound_muted(),
-                choice_revision,
+                choices,
                 earlier_choices,
                 media_rates: status.media_rates,
                 playout_delay_ms: station.get_playout_delay().as_millis() as u64,

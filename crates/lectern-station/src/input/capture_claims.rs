@@ -76,6 +76,11 @@ impl CaptureClaims {
                 }
                 _ => {}
             }
+            if is_requested == Some(true)
+                || (was_requested, is_requested) == (Some(true), Some(false))
+            {
+                self.record.switch_medium(kind, is_requested == Some(true));
+            }
             if claim.is_superseded || claim.capture_id.is_some() {
                 let capture_id = claim.capture_id.as_deref().filter(|_| !claim.is_superseded);
                 self.record.choose_capture(kind, capture_id);
@@ -119,6 +124,17 @@ mod tests {
         assert!(claims.may_resume(KIND, "hall") && claims.may_resume(KIND, "newest"));
         claims.record_choices(Some(on), MediaSet::default(), false);
         assert!(!restart_claims(&claims).may_resume(KIND, "hall"));
+    }
+
+    #[test]
+    fn process_without_its_disk_counts_above_the_old_record() {
+        let mut claims = [(); 2].map(|()| CaptureClaims::default());
+        for request in [Some(MediaSet::default()), None] {
+            claims[0].record_choices(request, MediaSet::default(), false);
+        }
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        claims[1].record_choices(Some(MediaSet::ALL), MediaSet::default(), false);
+        assert!(claims[1].record.choices.revision > claims[0].record.choices.release_revision);
     }
 
     #[test]

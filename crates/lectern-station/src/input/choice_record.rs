@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use lectern_types::{MediaKind, MediaSet};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::read_wall_clock;
+
 const MAX_SUPERSEDED_COUNT: usize = 64;
 
 /// The floor request as users last chose it. Neither a lost connection nor a shutdown changes it.
@@ -18,6 +20,21 @@ pub struct SourceChoices {
     pub captured_media: MediaSet,
     /// Whether the screen's sound is muted.
     pub screen_sound_muted: bool,
+    /// The revision of the newest release, or 0.
+    #[serde(default)]
+    pub release_revision: u64,
+    /// The revision at which a user switched each medium off, or 0 if it has been on since.
+    #[serde(default)]
+    pub removal_revisions: [u64; MediaKind::ALL.len()],
+}
+
+impl SourceChoices {
+    /// It is at least the Unix time in milliseconds, so that a process without its disk counts above an old record.
+    fn advance_revision(&mut self) -> u64 {
+        self.revision =
+            (self.revision.saturating_add(1)).max(read_wall_clock().max(0) as u64 / 1000);
+        self.revision
+    }
 }
 
 /// It lists the refused captures and not the accepted ones, so an outdated record refuses no new capture.
@@ -46,14 +63,25 @@ impl ChoiceRecord {
         self.add_superseded_hashes(old_hash);
         let is_captured = |&kind: &MediaKind| self.capture_hashes[kind as usize].is_some();
         self.choices.captured_media = MediaKind::ALL.into_iter().filter(is_captured).collect();
-        self.choices.revision = self.choices.revision.saturating_add(1);
+        self.choices.advance_revision();
     }
 
     pub fn choose_request(&mut self, media: Option<MediaSet>, is_screen_sound_muted: bool) {
         let choices = &mut self.choices;
         if (choices.media, choices.screen_sound_muted) != (media, is_screen_sound_muted) {
             (choices.media, choices.screen_sound_muted) = (media, is_screen_sound_muted);
-            choices.revision = choices.revision.saturating_add(1);
+            let revision = choices.advance_revision();
+            if media.is_none() {
+                choices.release_revision = revision;
+            }
+        }
+    }
+
+    /// Records that a user has switched `kind` on or off within a request.
+    pub fn switch_medium(&mut self, kind: MediaKind, is_on: bool) {
+        if !is_on || self.choices.removal_revisions[kind as usize] != 0 {
+            let revision = self.choices.advance_revision();
+            self.choices.removal_revisions[kind as usize] = if is_on { 0 } else { revision };
         }
     }
 
