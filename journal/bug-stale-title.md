@@ -37,3 +37,7 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 A title now has a rank like a poll's, from the wall clock and above its predecessor. A listener takes the presenter's rank as it is. The summary names the text by a checksum, and a deletion has a rank too.
 Each test failed before. The cost is 8 bytes in each summary of a presenter with a title, in place of 4 after an edit.
+
+The same model then found that a campus that missed a release kept, or returned, the title that it had cleared. Upgraded campuses also kept one that a presenter of 0.4.0 had deleted.
+A presenter now announces a clearing, and an old presenter's empty title counts after it has had one: `campus_that_missed_the_release_drops_the_cleared_title` and `old_presenter_that_empties_its_description_deletes_the_title` failed before.
+An outage also makes the channel look idle, so only a release that was heard counts: `outage_that_hides_the_last_speaker_clears_no_other_station_s_title`.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lectern_types::GrantId;
 use lectern_types::limits::MAX_TITLE_BYTES;
 use lectern_wire::state::{Item, ItemKind, TitleOffer, TitleOrder};
 
@@ -19,6 +20,10 @@ pub(crate) struct Title {
     pub rank: u32,
     /// Whether `text` is empty because a user deleted the title.
     pub is_deleted: bool,
+    /// Whether `text` is empty because of a release that is known to have left no speaker.
+    pub is_cleared: bool,
+    /// The presenter of release 0.4.0 that last announced a title.
+    titled_grant: Option<GrantId>,
     /// Whether this station changed the title and has presented ever since.
     pub is_new: bool,
     /// The first line of the own description, once it has been applied in this role and seminar.
@@ -60,7 +65,14 @@ impl Title {
     pub(crate) fn take_text(&mut self) -> Arc<str> {
         (self.applied_own_title, self.superseded_own_title) = (None, None);
         (self.is_new, self.is_deleted, self.stale_checksum) = (false, false, None);
+        self.is_cleared = false;
         self.clear_text()
+    }
+
+    /// Clears the title at a release that is known to have left no speaker.
+    pub(crate) fn confirm_clearing(&mut self) {
+        self.clear_text();
+        self.is_cleared = !self.is_deleted && self.rank > 0;
     }
 
     /// Empties the title and returns it. It counts as replaced once another follows.
@@ -80,7 +92,8 @@ impl Title {
 
     /// Returns what a presenter announces beside the title.
     pub(crate) fn get_order(&self) -> Option<TitleOrder> {
-        self.is_known().then(|| TitleOrder {
+        (self.is_known() || self.is_cleared).then(|| TitleOrder {
+            is_cleared: self.is_cleared,
             rank: self.rank,
             checksum_bits: TitleOrder::compute_checksum_bits(&self.text),
         })
@@ -95,7 +108,7 @@ impl Title {
     /// that `may_offer` keeps a rank above the presenter's, because no presenter would correct any other.
     pub(crate) fn follow_presenter(
         &mut self,
-        announcement: &Announcement,
+        (grant, announcement): (GrantId, &Announcement),
         unix_time_s: u32,
         may_offer: bool,
     ) {
@@ -105,12 +118,20 @@ impl Title {
         };
         let directives = &announcement.summary.directives;
         let order = directives.title_order;
+        if order.is_some_and(|order| order.is_cleared && order.rank >= self.rank) {
+            self.clear_text();
+        }
+        // Release 0.4.0 marks no deletion, but a presenter forgets no title under one grant.
+        let has_announced_title = self.titled_grant == Some(grant);
+        if directives.lineage.is_none() && !title.is_empty() {
+            self.titled_grant = Some(grant);
+        }
         if title != self.text {
             let checksum = TitleOffer::compute_checksum(&title);
             // A presenter that never heard its predecessor may give its own title a low rank.
             let is_inherited =
                 announcement.summary.has_item[ItemKind::Title as usize] || title.is_empty();
-            let is_stale = order.map_or(title.is_empty(), |order| {
+            let is_stale = order.map_or(title.is_empty() && !has_announced_title, |order| {
                 order.rank < self.rank && is_inherited
                     || order.rank <= self.rank && self.replaced_checksums.contains(&checksum)
             });
@@ -123,7 +144,8 @@ impl Title {
         }
         if let Some(order) = order {
             self.rank = (self.rank * u32::from(may_offer)).max(order.rank);
-            self.is_deleted = self.text.is_empty();
+            self.is_deleted |= self.text.is_empty() && !order.is_cleared;
+            self.is_cleared = order.is_cleared && !self.is_deleted;
         }
     }
 
@@ -155,9 +177,10 @@ impl Title {
 
     /// Sets `text`, which ranks above any title that it replaces and at least at `min_rank`.
     fn replace_text(&mut self, text: Arc<str>, min_rank: u32) {
-        let is_replacement = self.is_known() && self.text != text;
+        let had_title = self.is_known() || self.is_cleared || self.cleared_checksum.is_some();
+        let is_replacement = had_title && self.text != text;
         self.rank = (self.rank.saturating_add(is_replacement.into())).max(min_rank);
-        self.is_deleted = text.is_empty();
+        (self.is_deleted, self.is_cleared) = (text.is_empty(), false);
         let old_text = std::mem::replace(&mut self.text, text);
         let [old_checksum, new_checksum] =
             [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));

@@ -130,6 +130,7 @@ fn summary_with_every_field_survives_a_round_trip() {
             title_order: Some(TitleOrder {
                 rank: 11,
                 checksum_bits: 12,
+                is_cleared: true,
             }),
             is_end_repeated: true,
             is_slot_reserved: true,

@@ -72,3 +72,38 @@ fn deleted_title_does_not_return_from_a_successor() {
 fn title_that_was_changed_back_replaces_that_of_a_successor() {
     assert_last_title_stays(&["Acoustics", "Optics"], SUCCESSOR);
 }
+
+#[test]
+fn campus_that_missed_the_release_drops_the_cleared_title() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(CAMPUS);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.take_role(SUCCESSOR);
+    network.start_station(CAMPUS);
+    network.ask_question(CAMPUS, "How?");
+    network.advance_s(10);
+    network.assert_title("");
+}
+
+#[test]
+fn outage_that_hides_the_last_speaker_clears_no_other_station_s_title() {
+    for cut_index in [LECTURER, SUCCESSOR] {
+        let mut network = Network::start_with_entries();
+        hand_over(&mut network, LECTURER, SUCCESSOR);
+        network.run_command(LECTURER, Command::SetDescription("".into()));
+        network.request_floor(CAMPUS);
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        if cut_index == LECTURER {
+            network.run_command(SUCCESSOR, Command::ReleaseFloor);
+        }
+        network.hosts[cut_index].is_downlink_cut = true;
+        network.advance_s(10);
+        if cut_index == SUCCESSOR {
+            network.run_command(SUCCESSOR, Command::ReleaseFloor);
+        }
+        network.hosts[cut_index].is_downlink_cut = false;
+        network.take_role(cut_index);
+        network.advance_s(10);
+        network.assert_title("Optics");
+    }
+}

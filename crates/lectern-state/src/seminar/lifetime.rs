@@ -167,6 +167,7 @@ impl Seminar {
     /// Makes `id` that of the seminar of a presenter that names none, ranked by the own wall clock.
     fn assume_identity(&mut self, id: SeminarId) {
         let running_identity = self.identity.current.filter(|_| self.is_running());
+        self.inherited_entries = running_identity.map(|_| self.list_inherited_entries(id));
         let tag = SeminarTag {
             id,
             continued_id: running_identity.map(|(tag, _)| tag.id),
@@ -268,6 +269,7 @@ impl Seminar {
 
     pub(super) fn restore_title(&mut self, title: Arc<str>) {
         if !self.title.is_known() && !self.title.is_new {
+            self.title.is_cleared &= title.is_empty();
             self.title.text = title;
         }
     }

@@ -3,6 +3,7 @@
 
 mod lifetime;
 mod persistence;
+mod unannounced_end;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use lectern_wire::state::{
     Directives, ExpiredSeminar, Item, ItemKind, QuestionList, SeminarOrder, SeminarTag,
 };
 
+use self::unannounced_end::InheritedEntries;
 use crate::chair::{Chair, Reports};
 use crate::collector::Announcement;
 use crate::identity::Identity;
@@ -83,6 +85,8 @@ pub(crate) struct Seminar {
     pub queue_author: Option<GrantId>,
     /// The last presenter that was heard, and the number of seminars that it had ended.
     heard_end_count: Option<(GrantId, u8)>,
+    /// `Some` until the items of a new presenter of release 0.4.0 have arrived.
+    inherited_entries: Option<InheritedEntries>,
 }
 
 impl Seminar {
@@ -109,6 +113,7 @@ impl Seminar {
             stale_end: None,
             queue_author: None,
             heard_end_count: None,
+            inherited_entries: None,
         }
     }
 
@@ -318,6 +323,7 @@ impl Seminar {
         }
         self.directives = announcement.summary.directives;
         self.follow_announced_identity(grant);
+        self.follow_unannounced_end(announcement);
         // Only the change acts, since a later queue may arrive before the next summary.
         match self.directives.is_ended {
             true if self.is_ended => {}
@@ -326,7 +332,7 @@ impl Seminar {
             true => self.apply_missed_end(),
             false => self.replies.follow_presenter(announcement),
         }
-        (self.title).follow_presenter(announcement, self.polls.unix_time_s, may_offer);
+        (self.title).follow_presenter((grant, announcement), self.polls.unix_time_s, may_offer);
         self.polls.follow_presenter(announcement);
         if !announcement.is_item_pending(ItemKind::Queue) {
             self.questions

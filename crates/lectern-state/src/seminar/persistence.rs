@@ -37,6 +37,7 @@ impl Seminar {
                 replaced_title_checksums: self.title.replaced_checksums.clone(),
                 title_rank: self.title.rank,
                 is_title_deleted: self.title.is_deleted,
+                is_title_cleared: self.title.is_cleared,
                 is_rank_assumed: self.identity.is_rank_assumed,
                 evicted_reply_ids: self.replies.evicted_ids.clone(),
                 timed_out_seminar: (self.identity.timed_out_seminar)
@@ -156,6 +157,7 @@ impl Seminar {
         seminar.title.replaced_checksums = stored.replaced_title_checksums;
         (seminar.title.rank, seminar.title.is_deleted) =
             (stored.title_rank, stored.is_title_deleted);
+        seminar.title.is_cleared = stored.is_title_cleared;
         for item in state.items {
             match item {
                 Item::Title(title) => seminar.title.text = title,
@@ -205,6 +207,9 @@ impl Seminar {
         }
         self.title.rank = self.title.rank.max(stored.title.rank);
         self.title.is_deleted |= stored.title.is_deleted && self.title.text.is_empty();
+        // A presenter that this process has heard may have had a later title.
+        self.title.is_cleared |=
+            stored.title.is_cleared && self.queue_author.is_none() && !self.title.is_known();
         self.restore_title(stored.title.text);
         self.chair.directives.is_slot_reserved |=
             stored.chair.directives.is_slot_reserved && !self.chair.is_reservation_entered;

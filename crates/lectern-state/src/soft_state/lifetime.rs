@@ -21,8 +21,15 @@ impl SoftState {
         let timers = &mut self.expiry_timers;
         if timers.last_presenter == Some(grant) && !timers.is_role_released {
             timers.is_role_released = self.floor.presenter.is_none();
-            self.update_derived_state(now);
         }
+        // An outage makes the channel look idle too, also at an own release.
+        if timers.is_role_released
+            && self.is_channel_idle()
+            && now - self.last_speaker_time < MAX_SUMMARY_AGE
+        {
+            self.seminar.title.confirm_clearing();
+        }
+        self.update_derived_state(now);
     }
 
     /// Returns whether the user ended the seminar under the own `grant`, which its release must say.

@@ -86,7 +86,9 @@ impl SoftState {
             self.seminar.identity.current = Some(role.identity);
             self.seminar.title.text = role.title.clone();
             self.seminar.title.rank = role.title_order.map_or(0, |order| order.rank);
-            self.seminar.title.is_deleted = role.title_order.is_some() && role.title.is_empty();
+            let order = role.title_order.filter(|_| role.title.is_empty());
+            self.seminar.title.is_deleted = order.is_some_and(|order| !order.is_cleared);
+            self.seminar.title.is_cleared = order.is_some_and(|order| order.is_cleared);
             self.expiry_timers =
                 ExpiryTimers::from_vacancy(self.last_presenter_time, None, Duration::ZERO);
         }

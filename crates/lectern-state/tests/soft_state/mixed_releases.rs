@@ -226,3 +226,53 @@ fn known_issue_campus_of_0_4_0_does_not_show_a_repeated_end() {
         "release 0.4.0 does not read the end"
     );
 }
+
+#[test]
+fn old_presenter_that_empties_its_description_deletes_the_title() {
+    let mut network = start_second_seminar();
+    for title in ["Optics", ""] {
+        (network.stations[OLD_PRESENTER].set_description(network.now, title.into())).unwrap();
+        network.advance_ms(3000);
+        assert_eq!(&*network.views[CAMPUS].title, title);
+    }
+}
+
+/// The campus misses the end of station 0's seminar if `is_ended`, and otherwise the loss of the old presenter's disk.
+fn start_old_presenter_after_an_outage(has_reply: bool, is_ended: bool) -> Network {
+    let mut network = Network::new(4);
+    network.old_release_index = Some(OLD_PRESENTER);
+    (network.stations[0].set_description(network.now, "Optics".into())).unwrap();
+    submit_body(&mut network, 0, &build_untagged_body("Why?"));
+    if has_reply {
+        let id = network.views[0].questions[0].id;
+        network.run_chair_command(0, ChairCommand::ReplyToQuestion(id, "Yes.".into()));
+    }
+    network.cut_index = Some(CAMPUS);
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(is_ended));
+    if !is_ended {
+        network.stations[OLD_PRESENTER] = SoftState::new("station-1".into(), network.now, 80);
+    }
+    network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+    network.cut_index = None;
+    network.advance_ms(5000);
+    network
+}
+
+#[test]
+fn old_presenter_that_dropped_the_replies_shows_the_end_to_a_campus_that_missed_it() {
+    for (is_ended, expected) in [(true, ("", 0)), (false, ("Optics", 1))] {
+        let view = &start_old_presenter_after_an_outage(true, is_ended).views[CAMPUS];
+        assert_eq!((&*view.title, view.replies.len()), expected);
+    }
+}
+
+/// An old presenter without a title may have joined late, and cleared the queue.
+#[test]
+#[should_panic(expected = "the title of the ended seminar is shown")]
+fn known_issue_campus_that_missed_the_end_keeps_its_title_under_an_old_presenter() {
+    let view = &start_old_presenter_after_an_outage(false, true).views[CAMPUS];
+    assert!(
+        view.title.is_empty(),
+        "the title of the ended seminar is shown"
+    );
+}

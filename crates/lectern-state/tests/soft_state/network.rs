@@ -135,6 +135,10 @@ impl Network {
                     && let Ok(StateBody::Summary(mut summary)) = StateBody::parse(&body)
                 {
                     (summary.directives.seminar, summary.directives.lineage) = (None, None);
+                    (
+                        summary.directives.title_order,
+                        summary.directives.is_title_new,
+                    ) = (None, false);
                     body = StateBody::Summary(summary).to_bytes();
                 }
                 self.sequence += 1;

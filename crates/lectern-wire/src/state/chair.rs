@@ -183,6 +183,7 @@ pub(super) fn write_chair_fields(
         write_field(body, TITLE_ORDER_FIELD, |value| {
             value.put_u32(order.rank);
             value.put_u16(order.checksum_bits);
+            value.extend(order.is_cleared.then_some(1));
         });
     }
     if let Some(time) = directives.poll_opening_time {
@@ -235,6 +236,7 @@ pub(super) fn read_chair_field(
             directives.title_order = Some(TitleOrder {
                 rank: value.read_u32()?,
                 checksum_bits: value.read_u16()?,
+                is_cleared: value.read_u8().is_ok_and(|flag| flag == 1),
             })
         }
         POLL_OPENING_FIELD => directives.poll_opening_time = Some(WireTime(value.read_u32()?)),

@@ -76,10 +76,6 @@ pub struct ItemSymbol<'a> {
 
 /// The body of a state packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a body lives on the stack for one packet"
-)]
 pub enum StateBody<'a> {
     /// See [`Summary`].
     Summary(Summary),

@@ -85,13 +85,15 @@ pub struct TitleOffer {
     pub has_seen_replacement: bool,
 }
 
-/// The position of the presenter's title among all titles. An empty title with one was deleted by a user.
+/// The position of the presenter's title among all titles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TitleOrder {
     /// Of two titles, the one with the higher rank was entered later.
     pub rank: u32,
     /// [`Self::compute_checksum_bits`] of the title, which may arrive before or after the summary.
     pub checksum_bits: u16,
+    /// Whether a release cleared the title with `rank`. Any other empty title was deleted by a user.
+    pub is_cleared: bool,
 }
 
 impl TitleOrder {

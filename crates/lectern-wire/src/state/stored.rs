@@ -43,6 +43,8 @@ const SPEAKER_AGE_FIELD: u8 = 8;
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
+const DELETED_TITLE_FLAG: u8 = 1;
+const CLEARED_TITLE_FLAG: u8 = 2;
 const MAX_LIST_LENGTH: usize = u16::MAX as usize;
 
 /// What a station keeps of a seminar. Clones share the large values.
@@ -99,6 +101,8 @@ pub struct StoredSeminar {
     pub title_rank: u32,
     /// Whether a user has deleted the title.
     pub is_title_deleted: bool,
+    /// Whether the station heard the release that cleared the title.
+    pub is_title_cleared: bool,
     /// Whether the rank in `identity` is from this station's wall clock, because its presenter named none.
     pub is_rank_assumed: bool,
     /// The seminar that had ended before the 15 minutes ran out, until the next one starts.
@@ -299,7 +303,10 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
     write_ids(bytes, &seminar.evicted_reply_ids);
     write_option(bytes, seminar.timed_out_seminar, write_predecessor);
     bytes.put_u32(seminar.title_rank);
-    bytes.put_u8(seminar.is_title_deleted.into());
+    bytes.put_u8(
+        (u8::from(seminar.is_title_deleted) * DELETED_TITLE_FLAG)
+            | (u8::from(seminar.is_title_cleared) * CLEARED_TITLE_FLAG),
+    );
     bytes.put_u8(seminar.is_rank_assumed.into());
 }
 
@@ -330,7 +337,9 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
     }
     if !reader.is_empty() {
         seminar.title_rank = reader.read_u32()?;
-        seminar.is_title_deleted = read_flag(reader)?;
+        let flags = reader.read_u8()?;
+        seminar.is_title_deleted = flags & DELETED_TITLE_FLAG != 0;
+        seminar.is_title_cleared = flags & CLEARED_TITLE_FLAG != 0;
         seminar.is_rank_assumed = read_flag(reader)?;
     }
     Ok(seminar)

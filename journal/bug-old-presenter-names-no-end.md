@@ -1,0 +1,15 @@
+# Under a presenter of 0.4.0, a campus kept the replies and the title of an ended seminar
+
+**Found by.** A model that wrote none of the code, on real stations.
+
+**How it showed.** An upgraded campus missed the end. It showed the old title and replies throughout the next seminar, and spread them if it got the role.
+
+**Cause.** Such a presenter names no predecessor, and a campus keeps what a presenter lacks.
+
+**Fix.** A presenter that lists the dismissal of a replied question was there for the reply. If it has dropped that and every other entry, the campus hides its replies and its title.
+It does not hide the whole seminar, which would take along a question that it has asked since the first summary.
+
+**Test.** `old_presenter_that_dropped_the_replies_shows_the_end_to_a_campus_that_missed_it` failed before.
+
+**Open.** A seminar without a reply leaves no such trace, since **Clear** also dismisses every question. Its title stays until the presenter sets one:
+`known_issue_campus_that_missed_the_end_keeps_its_title_under_an_old_presenter`.
