@@ -17,6 +17,7 @@
 | That fix left a restarted presenter without the time, so a question from an outage before the end entered the next seminar. | A model on real stations | The end's age is stored. | `restarted_presenter_closes_a_question_from_before_the_end` |
 | A campus that had just started asked, and then heard an end from before that. The question was dismissed unsent. | A model on real stations, and series seed 1004632 | An end spares waiting questions. An ended presenter announces the end's time, which closes only earlier ones. | `question_that_waits_for_a_presenter_outlasts_a_repeated_end`, `end_closes_only_the_questions_of_an_outage_that_preceded_it` |
 | A successor's time of the end was late by two channel delays, and closed a question from 0.4 s after it. | Series seed 1005942 | A time from a packet counts as 1 s earlier. | `question_from_just_after_the_end_joins_the_seminar_of_a_successor` |
+| A question joined a seminar through a summary that was already in flight, and expired with it unsent. | Series seed 2002512 | It waits for a summary that arrives 1 s later. | `summary_from_before_a_question_does_not_make_it_expire` |
 
 **Cost.** A question from an outage in the last second before the end enters the next seminar.
 

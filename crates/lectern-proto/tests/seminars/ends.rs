@@ -102,3 +102,17 @@ fn campus_that_restarts_twice_counts_the_whole_time_without_a_speaker() {
     network.advance_s(10);
     network.assert_shown(&["New?"], &[], None);
 }
+
+#[test]
+fn summary_from_before_a_question_does_not_make_it_expire() {
+    let mut network = Network::start();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.advance_s(2);
+    (network.submit_command(LECTURER, Command::ReleaseFloor)).unwrap();
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.ask_question(CAMPUS, "Next?");
+    network.advance_s(60);
+    network.take_role(LECTURER);
+    network.advance_s(5);
+    network.assert_shown(&["Next?"], &[], None);
+}

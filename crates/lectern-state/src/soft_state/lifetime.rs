@@ -155,6 +155,7 @@ impl SoftState {
             return;
         }
         self.seminar.questions.add_waiting_id(id);
+        self.last_ask_time = Some(now);
         let waiting_ids = &self.seminar.questions.waiting_ids;
         self.ask_times.retain(|(id, _)| waiting_ids.contains(id));
         self.ask_times
@@ -213,7 +214,10 @@ impl SoftState {
             }
         }
         let waiting_ids = &mut self.seminar.questions.waiting_ids;
-        if !directives.is_ended {
+        // A summary that was sent before a question does not show that the seminar was still running.
+        let is_sent_later =
+            (self.last_ask_time).is_none_or(|time| times.arrival_time - time >= DELAY_MARGIN);
+        if !directives.is_ended && is_sent_later {
             waiting_ids.clear();
         }
         if std::mem::take(&mut self.seminar.identity.has_idle_gap)

@@ -81,6 +81,8 @@ pub struct SoftState {
     end_time: Option<(SeminarId, LocalTime)>,
     /// When each own question was asked that waits for the presenter of a running seminar.
     ask_times: Vec<(QuestionId, LocalTime)>,
+    /// When the newest question was asked that waits for any presenter.
+    last_ask_time: Option<LocalTime>,
     view: StateView,
     is_view_changed: bool,
 }
@@ -119,6 +121,7 @@ impl SoftState {
             running_time: None,
             end_time: None,
             ask_times: Vec::new(),
+            last_ask_time: None,
             view: StateView::default(),
             is_view_changed: false,
         }
