@@ -23,3 +23,4 @@
 
 **Open.** After a reboot only the wall clock could date the end, and one that is behind would close questions of the next seminar. So the question is kept:
 `known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter`.
+The time of a waiting question is not stored either, so one whose campus restarts in the outage now outlasts an end that it hears: `known_issue_question_of_a_restarted_campus_outlasts_the_end`.

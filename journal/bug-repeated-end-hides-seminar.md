@@ -10,3 +10,6 @@
 An end under the grant in which the user gave it is never undone this way, so a campus with a wrong rank cannot overrule the button.
 
 **Tests.** `presenter_that_repeats_an_end_joins_a_later_seminar` and `campuses_return_their_queue_under_a_repeated_end` failed before.
+
+**Cost.** A campus that missed the end of the later seminar makes the presenter start one too, as a model showed on real stations: `known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one`.
+Campuses whose users have not used the channel since a restart submit nothing, and still show their poll and replies under the repeated end.

@@ -17,3 +17,6 @@
 **A regression.** A model on real stations found that a campus whose clock is ahead then outranked the successor of a presenter of 0.4.0. If it missed that successor's turn, it ignored the end or the expiry.
 Each grant of such a presenter now gives the seminar a derived ID. Whoever names that ID has heard the same grant, so no clocks are compared. A constant rank would let any stale predecessor hide such a seminar, and was not built.
 `campus_with_a_fast_clock_obeys_the_end_after_an_old_presenter` and `campus_with_a_fast_clock_follows_the_expiry_after_an_old_presenter` failed before.
+
+A model on real stations then showed that one grant can span two seminars with one derived ID, so that the first one's end deleted the second. A repeated end and an ended predecessor therefore still use the ranks:
+`repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant`. A campus with a fast clock that misses both the successor's turn and its end can thus still bring its entries into the next seminar.

@@ -12,3 +12,5 @@ Any other keeps rank 0: its write time would outrank an end under an upgraded pr
 **Test.** `file_from_after_a_timer_s_end_names_that_seminar_to_a_campus_that_missed_it` failed before.
 
 **Limit.** A file of 0.4.0 does not show a timer's end if its seminar had no open question and no poll.
+
+**A regression of the title's rank**, from the same model: the title of such a file had rank 0, so any older one replaced it. It now ranks at the file's last presenter: `title_of_a_file_outranks_one_from_before_its_write`.

@@ -34,4 +34,9 @@ Such a run now fails for a delivered question or a counted answer, and the messa
 
 **Not covered.** Old and cloned disks, shared names, stations of 0.4.0, classrooms and recordings. The three new actions do not run on real processes.
 
-**Result.** 83 of 20,000 new seeds still fail; [Performance](../docs/performance.md#series-of-seminars) sorts them. Most of these were not traced one by one.
+**Result.** 83 of 20,000 new seeds failed. Most of these were not traced one by one.
+
+**A second pass** traced some of the failures in seeds 1,000,000 to 1,008,000 and fixed five causes: `bug-question-closed-after-end.md` has two, and `bug-repeated-end-hides-seminar.md`, `bug-restarts-shorten-idle-time.md` and `bug-stale-title.md` one each.
+47 of 10,000 new seeds then failed, so the rate did not measurably fall. Most are a station that hides a seminar after an outage or under a wrong clock. `indistinguishable_runs.rs` shows that it has the same packets as where it must.
+The older polls that were traced had skewed clocks or presenters that never heard each other, and are not fixed: `known_issue_skewed_clocks_order_two_polls_that_never_met`.
+A question whose acknowledgement an outage hid is sent again in the next seminar, since only a guess could dismiss it: `known_issue_unacknowledged_question_enters_the_next_seminar`.

@@ -73,14 +73,16 @@ impl Identity {
 
     /// Returns whether this station has heard a later presenter than that of the seminar `id` at `rank`.
     pub(crate) fn is_later_than(&self, id: SeminarId, rank: u32) -> bool {
-        // Whoever names this ID has heard the same presenter, whatever its wall clock.
-        if self.is_rank_assumed && self.get_id() == Some(id) {
-            return false;
-        }
         let own = self.current.map(|(_, lineage)| lineage).unwrap_or_default();
         // A presenter that missed the end may have continued that seminar since, at a higher rank.
         let is_continued = (own.predecessor).is_some_and(|other| other.id == id && rank > own.rank);
         rank < own.rank || self.ended_id == Some(id) && !is_continued
+    }
+
+    /// Returns whether `id` is derived from the last presenter's grant, so that whoever names it has heard that grant.
+    /// One grant can span two seminars with one such ID, so an earlier end of it still needs the ranks.
+    pub(crate) fn is_derived_id(&self, id: SeminarId) -> bool {
+        self.is_rank_assumed && self.get_id() == Some(id)
     }
 
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
@@ -96,6 +98,9 @@ impl Identity {
             return Succession::Continued;
         };
         let is_continued = match self.includes_id(predecessor.id) {
+            true if !predecessor.is_ended && self.is_derived_id(predecessor.id) => {
+                !self.has_idle_gap
+            }
             _ if self.is_later_than(predecessor.id, predecessor.rank) => true,
             true => !predecessor.is_ended && !self.has_idle_gap,
             false => predecessor.rank == own.rank || predecessor.is_timed_out,

@@ -116,3 +116,40 @@ fn summary_from_before_a_question_does_not_make_it_expire() {
     network.advance_s(5);
     network.assert_shown(&["Next?"], &[], None);
 }
+
+/// The time of a waiting question is not stored.
+#[test]
+#[should_panic(expected = "the question outlasts the end")]
+fn known_issue_question_of_a_restarted_campus_outlasts_the_end() {
+    let mut network = Network::start();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.advance_s(10);
+    network.ask_question(CAMPUS, "Before?");
+    network.start_station(CAMPUS);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    assert!(network.hosts[CAMPUS].view.chair.is_ended);
+    let is_closed = get_own_status(&network) == QuestionStatus::Dismissed;
+    assert!(is_closed, "the question outlasts the end");
+}
+
+#[test]
+#[should_panic(expected = "the presenter has started a seminar")]
+fn known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.run_chair_command(SUCCESSOR, SetSeminarEnded(true));
+    network.run_command(SUCCESSOR, Command::ReleaseFloor);
+    network.advance_s(10);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(15);
+    let is_ended = network.hosts[LECTURER].view.chair.is_ended;
+    assert!(is_ended, "the presenter has started a seminar");
+}

@@ -91,3 +91,19 @@ fn file_from_after_a_timer_s_end_names_that_seminar_to_a_campus_that_missed_it()
     network.advance_s(10);
     network.assert_shown(&["Unsent?"], &[], None);
 }
+
+#[test]
+fn title_of_a_file_outranks_one_from_before_its_write() {
+    let mut network = Network::start();
+    network.run_command(LECTURER, Command::SetDescription("Wrong".into()));
+    network.ask_question(WITNESS, "How?");
+    (0..4).for_each(|index| network.stop_station(index));
+    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
+    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
+    network.start_station(CAMPUS);
+    network.start_station(WITNESS);
+    network.take_role(CAMPUS);
+    network.ask_question(WITNESS, "When?");
+    network.advance_s(10);
+    network.assert_title("Optics");
+}

@@ -116,8 +116,10 @@ impl Seminar {
     pub(super) fn find_stale_end(&self, directives: &Directives) -> Option<StaleEnd> {
         let is_stale = directives.is_ended
             && self.is_running()
-            && (directives.seminar.zip(directives.lineage))
-                .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank));
+            && (directives.seminar.zip(directives.lineage)).is_some_and(|(tag, lineage)| {
+                (directives.is_end_repeated || !self.identity.is_derived_id(tag.id))
+                    && self.identity.is_later_than(tag.id, lineage.rank)
+            });
         is_stale.then_some(match directives.is_end_repeated {
             true => StaleEnd::Repeated,
             false => StaleEnd::Original,

@@ -68,6 +68,7 @@ impl Seminar {
         let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
         StoredSeminar {
             identity: Some((tag, lineage)),
+            title_rank: presenter_time_s,
             expired: ExpiredSeminar {
                 ids: Vec::from_iter(is_expired.then_some(tag.id)),
                 ..Default::default()

@@ -276,3 +276,27 @@ fn known_issue_campus_that_missed_the_end_keeps_its_title_under_an_old_presenter
         "the title of the ended seminar is shown"
     );
 }
+
+/// The old presenter keeps its grant, so both of its seminars have one derived ID.
+#[test]
+fn repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant() {
+    let mut network = start_second_seminar();
+    network.set_floor(&[0, OLD_PRESENTER], Some(0));
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(true));
+    network.set_floor(&[OLD_PRESENTER], None);
+    let stand_in = SoftState::new("station-0".into(), network.now, 81);
+    let presenter = std::mem::replace(&mut network.stations[0], stand_in);
+    network.advance_ms(5000);
+    network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+    network.stations[OLD_PRESENTER]
+        .handle_chair_command(network.now, ChairCommand::SetSeminarEnded(false))
+        .unwrap();
+    network.advance_ms(2000);
+    assert!(!network.views[CAMPUS].chair.is_ended);
+    network.stations[0] = presenter;
+    network.nonce += 1;
+    network.set_floor(&[0], Some(0));
+    network.advance_ms(2000);
+    assert!(network.views[0].chair.is_ended);
+    assert!(!network.views[CAMPUS].chair.is_ended);
+}
