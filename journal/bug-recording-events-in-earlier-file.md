@@ -8,4 +8,6 @@
 
 **Fix.** The events are split at the start of the next file. The export also compares the scenes on both sides of each segment's start, which covers older files.
 
+A tester showed that this split dropped an outage which ended with the change of codec, because it is logged after the new scene. It stays in the earlier file (`outage_that_ends_with_a_new_file_stays_in_the_earlier_one`).
+
 **Test.** `each_slide_after_a_film_has_a_chapter`.

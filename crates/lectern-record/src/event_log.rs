@@ -157,7 +157,11 @@ impl EventLog {
             );
         };
         let initial_state = self.previous_state.clone();
-        let changes = Vec::from_iter(self.pending_changes.drain(..index));
+        let mut changes = Vec::from_iter(self.pending_changes.drain(..index));
+        // An outage is logged after the scene that ends it, and belongs to the file in which it began.
+        changes.extend(self.pending_changes.extract_if(.., |change| {
+            matches!(change.1, Change::Outage { .. }) && !is_later(change)
+        }));
         for (_, change) in changes.iter().filter(|(_, change)| change.is_state()) {
             replace_state(&mut self.previous_state, change.clone());
         }
@@ -199,4 +203,26 @@ impl EventLog {
 fn replace_state(state: &mut Vec<Change>, change: Change) {
     state.retain(|other| discriminant(other) != discriminant(&change));
     state.push(change);
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::SceneId;
+
+    use super::*;
+
+    #[test]
+    fn outage_that_ends_with_a_new_file_stays_in_the_earlier_one() {
+        let (mut log, start_time) = (EventLog::default(), LocalTime::default());
+        let end_time = start_time + Duration::from_secs(5);
+        log.handle_activity(start_time);
+        log.set_state(end_time, Change::Scene(SceneId(1)));
+        log.handle_activity(end_time);
+        let outage = (start_time, Change::Outage { duration_ms: 5000 });
+        assert_eq!(log.take_changes(Some(end_time)).1, [outage]);
+        assert_eq!(
+            log.take_changes(None).1,
+            [(end_time, Change::Scene(SceneId(1)))]
+        );
+    }
 }
