@@ -26,5 +26,6 @@ so their load is no stall. A lost frame or a violation is expected only at a sta
 
 **What failed.** The first rules asked only for a stall of 100 ms within 4 s. A model's review showed that this excused repeated frames, wrong holders, a loss of any size and a lasting error, and that it missed violations before the 50 that a report quotes.
 The second rules asked for half the lost time, which failed at the start of a stream, as above. The rule for `media_continuity` is now a sixth.
+Two of ten more runs then failed: a stream that began 2 s after a stall lost 270 ms, and a stall came just after the scenario's end. The rules cover both.
 
 **What the mark costs.** While the host stalls, a timing bug of about the stall's size goes unseen. Of the violations that a report does not quote, only the check and the second are known.

@@ -61,6 +61,8 @@ fn stall_explains_only_the_recorded_failures_of_its_own_time_and_size() {
         ("media_continuity", LOST_AUDIO, 22, 100, 0),
         ("media_continuity", LOST_AUDIO, 22, 99, 1),
         ("media_continuity", LOST_AUDIO, 25, 300, 1),
+        ("media_continuity", LOST_AUDIO, 16, 300, 0),
+        ("media_continuity", LOST_AUDIO, 15, 300, 1),
         ("media_continuity", &no_audio, 22, 300, 1),
         ("audio_playout", late_frame, 20, 30, 0),
         ("audio_playout", late_frame, 20, 29, 1),

@@ -16,6 +16,8 @@ use super::stalls::{Detector, Stall, list_stalls, measure_stalled_time};
 const MIN_STALL: Micros = 100 * MILLISECOND;
 /// The distance from a stall at which a violation can begin or end: a promise's window of 3 s, and a heartbeat with its lateness.
 const STALL_DISTANCE: Micros = 4 * SECOND;
+/// A sender announces a stall of the bus as its maximum delay for some seconds, in which a new stream also loses frames.
+const STALL_AFTEREFFECT: Micros = 3 * SECOND;
 /// The time of an audio frame twice, and less than that of a picture.
 const FRAME_INTERVAL: Micros = 20 * MILLISECOND;
 /// The station count from which the stations of one core also delay each other.
@@ -57,7 +59,8 @@ pub fn expect_failure_in_stalls(directory: &Path, text: &str) {
         .find(|record| matches!(record.event, RunnerEvent::Start(_)))
         .unwrap();
     let whole_run = get_whole_run(&report);
-    let stalls = list_stalls(start.time, &whole_run);
+    // The bus reports its lateness once more after the end.
+    let stalls = list_stalls(start.time, &(0..whole_run.end + SECOND));
     let stalled_ms = measure_stalled_time(&stalls, &whole_run) / MILLISECOND;
     let new_violations = list_new_violations(&report, &stalls);
     assert!(
@@ -139,7 +142,8 @@ fn is_flood(report: &Report, stalls: &[Stall]) -> bool {
 fn iter_surroundings(violation: &Violation) -> impl Iterator<Item = Range<Micros>> {
     let [start, end] = [violation.time_s, parse_end_time(violation)].map(to_micros);
     let times = (start..end).step_by(SECOND as usize).chain([end]);
-    times.map(|time| time - STALL_DISTANCE..time + STALL_DISTANCE)
+    let aftereffect = STALL_AFTEREFFECT * Micros::from(violation.check == "media_continuity");
+    times.map(move |time| time - STALL_DISTANCE - aftereffect..time + STALL_DISTANCE)
 }
 
 /// Lists one violation without a message for each second in which some began, and in which `report` quotes none.
