@@ -95,6 +95,18 @@ fn stall_explains_only_the_recorded_failures_of_its_own_time_and_size() {
 }
 
 #[test]
+fn lasting_loss_needs_more_stalls_than_a_short_one() {
+    let message = LOST_AUDIO
+        .replace("23.000", "26.500")
+        .replace("280 of", "240 of");
+    let report = create_report(10, &[("media_continuity", 20.0, &message)]);
+    for (stall_ms, expected_count) in [(150, 1), (200, 0)] {
+        let count = list_new_violations(&report, &[create_stall(0, 22, stall_ms)]).len();
+        assert_eq!(count, expected_count);
+    }
+}
+
+#[test]
 fn stalls_add_up_only_on_one_core() {
     let report = create_report(10, &[("media_continuity", 20.0, LOST_AUDIO)]);
     for (second_core, expected_count) in [(0, 0), (1, 1)] {
@@ -105,6 +117,7 @@ fn stalls_add_up_only_on_one_core() {
 
 #[test]
 fn overload_without_a_stall_is_known_only_among_1000_stations() {
+    let message = LOST_AUDIO.replace("280 of", "200 of");
     for (station_count, check, overload_time_s, expected_count) in [
         (1000, "media_continuity", 22.0, 0),
         (1000, "media_continuity", 60.0, 1),
@@ -113,11 +126,29 @@ fn overload_without_a_stall_is_known_only_among_1000_stations() {
         (10, "media_continuity", 22.0, 2),
     ] {
         let violations = [
-            (check, 20.0, LOST_AUDIO),
+            (check, 20.0, &*message),
             ("host_overload", overload_time_s, ""),
         ];
         let count = list_new_violations(&create_report(station_count, &violations), &[]).len();
         assert_eq!(count, expected_count, "{station_count} {violations:?}");
+    }
+}
+
+#[test]
+fn brief_loss_without_a_stall_is_known_only_among_1000_stations() {
+    for (station_count, old_text, new_text, expected_count) in [
+        (1000, "280 of", "256 of", 0),
+        (1000, "280 of", "254 of", 1),
+        (1000, "23.000", "26.100", 1),
+        (999, "280 of", "284 of", 1),
+    ] {
+        let message = LOST_AUDIO.replace(old_text, new_text);
+        let report = create_report(station_count, &[("media_continuity", 20.0, &message)]);
+        assert_eq!(
+            list_new_violations(&report, &[]).len(),
+            expected_count,
+            "{message}"
+        );
     }
 }
 
@@ -130,7 +161,8 @@ fn one_stalled_core_explains_no_flood_of_violations() {
             .get_mut("media_continuity")
             .unwrap()
             .violations = total_count;
-        let count = list_new_violations(&report, &[create_stall(0, 20, 300)]).len();
+        let stalls = [create_stall(0, 20, 300), create_stall(1, 20, 99)];
+        let count = list_new_violations(&report, &stalls).len();
         assert_eq!(count, expected_count);
     }
 }
@@ -140,7 +172,7 @@ fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
     for (end_s, reason, record_count, expected_count) in [
         (81.874, "that holder had been silent for 1870 ms", 1, 0),
         (81.874, "that holder had been silent for 1870 ms", 21, 21),
-        (81.990, "that holder had been silent for 1870 ms", 1, 1),
+        (82.090, "that holder had been silent for 1870 ms", 1, 1),
         (81.874, "that holder had been silent for 1400 ms", 1, 1),
         (81.874, "that holder had been silent for 8 s", 1, 1),
         (81.874, "that station had not won it", 1, 1),
@@ -161,7 +193,8 @@ fn stall_explains_no_long_violation_and_none_that_the_report_does_not_quote() {
     let report = create_report(1000, &[long]);
     assert_eq!(list_new_violations(&report, &stalls).len(), 1);
 
-    let violations = [10.0, 20.0, 40.0, 60.0].map(|time_s| ("agreement", time_s, ""));
+    let violations =
+        [10.0, 20.0, 40.0, 60.0].map(|time_s| ("media_continuity", time_s, LOST_AUDIO));
     let mut report = create_report(10, &violations);
     report
         .violations

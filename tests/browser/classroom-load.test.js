@@ -153,7 +153,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     context.diagnostic(`the station used ${cpuCores.toFixed(2)} cores and at most ${Math.round(memoryMib)} MiB`);
     const extraAgeMs = full.audio.age_p99_ms - single.audio.age_p99_ms;
     // A stall reaches the 99th percentile only if it delays 1% of the frames.
-    const excessMs = extraAgeMs > MAX_EXTRA_AUDIO_AGE_MS ? extraAgeMs + 10 * DURATION_S : 0;
+    const excessMs = extraAgeMs <= MAX_EXTRA_AUDIO_AGE_MS ? 0 : extraAgeMs + 10 * DURATION_S;
     await assertNoExcess(excessMs, `the audio is ${extraAgeMs} ms older`, ...loadSpan);
     assert.ok(memoryMib <= MAX_MEMORY_MIB);
   });

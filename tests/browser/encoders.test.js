@@ -109,7 +109,10 @@ describe("outside encoders", () => {
           .filter((offset) => Math.abs(offset) < 1000),
       );
       context.diagnostic(`${clickTimes.length} clicks; the picture follows the sound by ${offsets.join(", ")} ms`);
-      for (const time of clickTimes) await assertNoExcess(1, `a click at ${time}`, time, time);
+      for (const time of clickTimes) {
+        const nearCount = clickTimes.filter((other) => Math.abs(other - time) < 500).length;
+        await assertNoExcess(10 * nearCount, `${nearCount} clicks near ${time}`, time, time + 500);
+      }
       const silentCount = levels.filter(({ level }, index) => level + levels[index + 1]?.level < QUIET_LEVEL).length;
       await assertNoExcess(silentCount, `${silentCount} ms were silent`, startTime);
       assert.ok(levels.length > 0.95 * DURATION_MS && offsets.length >= 2);

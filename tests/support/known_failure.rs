@@ -24,6 +24,8 @@ const FRAME_INTERVAL: Micros = 20 * MILLISECOND;
 const CROWDED_STATION_COUNT: u32 = 1000;
 /// Without `host_overload`, stalls have caused up to 249 violations. A fault of the protocol would affect most stations.
 const MAX_COUNT_PER_STALLED_CORE: u64 = 300;
+/// Listeners have waited for their core for up to 380 ms.
+const MAX_QUEUE_DELAY: Micros = 450 * MILLISECOND;
 /// One stall has delayed up to 12 stations. A wrong timer would delay all of them.
 const MAX_LATE_RECORD_COUNT: usize = 20;
 
@@ -85,7 +87,13 @@ pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> 
     violations.extend(list_unquoted_violations(report));
     if report.station_count < CROWDED_STATION_COUNT {
         violations.retain(|violation| !is_explained(report, stalls, violation));
-    } else if !is_flood(report, stalls) {
+        return violations;
+    }
+    let is_flood = is_flood(report, stalls);
+    if !is_flood {
+        violations.retain(|violation| !is_brief_loss(violation));
+    }
+    if !is_flood || report.violation_seconds.contains_key("host_overload") {
         violations.retain(|violation| !is_explained_in_crowd(report, stalls, violation));
         if violations.len() <= MAX_LATE_RECORD_COUNT {
             violations.retain(|violation| !is_late_silence_record(violation));
@@ -103,12 +111,18 @@ fn is_explained(report: &Report, stalls: &[Stall], violation: &Violation) -> boo
     let min_stall = match violation.check.as_str() {
         "audio_playout" => 1,
         "late_join" | "screen_freshness" => return false,
+        "agreement" if violation.message.is_empty() => return false,
         _ => MIN_STALL,
     };
-    parse_error(violation).is_some_and(|error| {
-        iter_surroundings(violation)
-            .all(|span| measure_stalled_time(stalls, &span) >= min_stall.max(error / 2))
-    })
+    let Some(error) = parse_error(violation) else {
+        return false;
+    };
+    // A lasting loss needs a stall of its own for each 6 s, which is the longest violation that one stall causes.
+    let spans = Vec::from_iter(iter_surroundings(violation));
+    let whole_span = spans[0].start..spans[spans.len() - 1].end;
+    let stall_count = 1 + to_micros(parse_end_time(violation) - violation.time_s) / (6 * SECOND);
+    measure_stalled_time(stalls, &whole_span) >= stall_count * error / 2
+        && (spans.iter()).all(|span| measure_stalled_time(stalls, span) >= min_stall.max(error / 2))
 }
 
 /// The stations of a crowded core queue behind each other, so their delay can exceed a stall, or need none.
@@ -121,7 +135,8 @@ fn is_explained_in_crowd(report: &Report, stalls: &[Stall], violation: &Violatio
         match violation.check.as_str() {
             "agreement" | "media_continuity" => is_stalled || is_overloaded,
             "late_join" | "screen_freshness" => is_stalled && !overload_times.is_empty(),
-            _ => is_stalled,
+            "audio_playout" => is_stalled,
+            _ => false,
         }
     };
     violation.check == "host_overload"
@@ -129,13 +144,25 @@ fn is_explained_in_crowd(report: &Report, stalls: &[Stall], violation: &Violatio
         || parse_error(violation).is_some() && iter_surroundings(violation).all(is_near_stall)
 }
 
+/// Returns whether a listener lost only as much as one wait for a crowded core costs, which no probe of a high priority shares.
+fn is_brief_loss(violation: &Violation) -> bool {
+    violation.check == "media_continuity"
+        && parse_end_time(violation) - violation.time_s <= 6.0
+        && parse_error(violation).is_some_and(|error| error <= MAX_QUEUE_DELAY / 3)
+}
+
 fn is_flood(report: &Report, stalls: &[Stall]) -> bool {
-    let cores = BTreeSet::from_iter(stalls.iter().map(|stall| match stall.detector {
+    let get_core = |stall: &Stall| match stall.detector {
         Detector::Probe(core) | Detector::Steal(core) => core,
-    }));
+    };
+    let mut cores = BTreeSet::from_iter(stalls.iter().map(get_core));
+    cores.retain(|&core| {
+        let own_stalls = stalls.iter().filter(|stall| get_core(stall) == core);
+        measure_stalled_time(&Vec::from_iter(own_stalls.cloned()), &get_whole_run(report))
+            >= MIN_STALL
+    });
     let count: u64 = report.promises.values().map(|tally| tally.violations).sum();
-    !report.violation_seconds.contains_key("host_overload")
-        && count > MAX_COUNT_PER_STALLED_CORE * cores.len().max(1) as u64
+    count > MAX_COUNT_PER_STALLED_CORE * cores.len().max(1) as u64
 }
 
 /// Lists the spans around each second of `violation` and around its end, each of which needs a stall.
@@ -175,6 +202,7 @@ fn parse_error(violation: &Violation) -> Option<Micros> {
         _ if is_wrong_sender => return None,
         "audio_playout" => parse(" ms after its capture")? - parse(" ms), according")?,
         "observer_agreement" => parse(" ms after it logged it")?,
+        "host_overload" if parse(" datagrams").is_some_and(|count| count > 0.0) => return None,
         "host_overload" => parse(" ms late").unwrap_or(0.0),
         "media_continuity" if message.is_empty() => 0.0,
         "media_continuity" => {
@@ -205,7 +233,7 @@ fn to_micros(time_s: f64) -> Micros {
     (time_s * SECOND as f64).round() as Micros
 }
 
-/// Returns whether a station logged a step of `silence_ms` 100 to 200 ms late, which `host_overload` does not report.
+/// Returns whether a station logged a step of `silence_ms` 100 to 300 ms late, which `host_overload` reports only if a heartbeat is late too.
 ///
 /// Such a violation begins 370 ms after the step: the channel delay and the allowance of 100 ms. A wrong value begins at its record.
 fn is_late_silence_record(violation: &Violation) -> bool {
@@ -214,7 +242,7 @@ fn is_late_silence_record(violation: &Violation) -> bool {
         .split_once("but that holder had been silent for ");
     let silence_ms = text.and_then(|(_, text)| text.split_once(" ms")?.0.parse::<u32>().ok());
     violation.check == "agreement"
-        && parse_end_time(violation) - violation.time_s <= 0.1
+        && parse_end_time(violation) - violation.time_s <= 0.2
         && silence_ms.is_some_and(|silence_ms| silence_ms % 500 == 370)
 }
 

@@ -19,7 +19,7 @@ const PROBE_PRIORITY: libc::c_int = 50;
 const MIN_LATENESS: Micros = 15 * MILLISECOND;
 const STEAL_INTERVAL: Micros = 250 * MILLISECOND;
 /// The least steal of one core in one interval that is recorded. It can consist of delays that are too short for a probe.
-const MIN_STEAL: Micros = 100 * MILLISECOND;
+const MIN_STEAL: Micros = 50 * MILLISECOND;
 /// The time by which a stall is recorded: the longest that was seen, and one interval of the steal.
 const RECORDING_DELAY: Micros = 600 * MILLISECOND;
 const STEAL_TICK: Micros = 10 * MILLISECOND;

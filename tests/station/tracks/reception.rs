@@ -76,12 +76,17 @@ pub fn check_reception(
             let has_picture = second % picture_interval == 0;
             let losses = [(SOUND, 100.0), (PICTURE, segment.picture_rate)].map(|(track, rate)| {
                 let (expected, count) = (segment.get_coverage(track, second), times[track].len());
-                match (track, kind) {
+                let loss = match (track, kind) {
                     (PICTURE, MediaKind::Screen) => {
-                        f64::from((has_picture && expected > 0.0) != (count > 0))
+                        f64::from(has_picture && expected > 0.0) - f64::from(count > 0)
                     }
-                    _ => (expected - count as f64 / rate).abs(),
-                }
+                    _ => expected - count as f64 / rate,
+                };
+                assert!(
+                    -loss <= MAX_SECOND_LOSS,
+                    "track {track} has {count} frames in second {second} of {segments:?}"
+                );
+                loss.abs()
             });
             let starts_together = segment
                 .gaps_s
