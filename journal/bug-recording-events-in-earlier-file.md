@@ -9,5 +9,6 @@
 **Fix.** The events are split at the start of the next file. The export also compares the scenes on both sides of each segment's start, which covers older files.
 
 A tester showed that this split dropped an outage which ended with the change of codec, because it is logged after the new scene. It stays in the earlier file (`outage_that_ends_with_a_new_file_stays_in_the_earlier_one`).
+The list had always cut such an outage off at that file's last frame. A file now lasts until the end of its outages (`outage_that_ends_with_a_change_of_codec_is_listed`).
 
 **Test.** `each_slide_after_a_film_has_a_chapter`.

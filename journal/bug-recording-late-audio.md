@@ -16,6 +16,7 @@ And the first frame in a long playout buffer was recorded as if nothing could pr
 **Fix.** A late frame starts a recording, and advances the index. A stream's first frame is recorded when it is played, and the first write follows sooner, so that a kill costs no more.
 Late frames that a joiner outputs after its first played one are still left out, which was 40 ms in the test.
 
-**Cost.** At a playout delay of 1,000 ms, a camera that starts 0.7 to 1.3 s after the sound now starts a second file, as a later one always did. No frame is lost. Recording its first frame from the buffer would avoid that, but could again lose repaired frames before it.
+A model that tested this fix found that at a playout delay of 1,000 ms, a camera that started 0.7 to 1.3 s after the sound started a second file: its first frame was played after the header was written.
+Recording that frame from the buffer could again lose repaired frames before it, and a stream's first index is random. So the buffered keyframe only gives the header its track (`declared_camera_continues_the_file_unless_its_codec_differs`).
 
 **Test.** `each_frame_is_recorded_once_at_every_playout_delay` and `frames_that_are_played_after_a_fade_are_recorded`, in virtual time.

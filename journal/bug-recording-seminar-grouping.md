@@ -25,8 +25,16 @@ The same model found two more.
 - A recorder that booted in mid-turn with its clock three days behind listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_if_the_clock_is_days_behind_but_not_ahead`).
   The first version did so for a clock that is ahead too, and a second tester showed that this backdated the next seminar of a speaker who stayed on air for days.
   Joining the files afterwards cannot tell their order if the clock was behind. So the recorder compares the clock with the seminar's earlier files as soon as it knows the ID
-  (`new_turn_continues_after_its_seminar_if_the_clock_is_days_behind`). If the ID takes longer than the first write, 1.3 s, that short file keeps the wrong date.
+  (`new_turn_continues_after_its_seminar_if_the_clock_is_days_behind`).
   After a clock that was ahead the order is right, so the list joins files of one ID and title across other seminars, unless an end was heard
   (`clock_that_is_days_off_between_two_turns_splits_no_seminar`, `seminar_continues_on_a_clock_that_is_days_ahead_unless_it_ended_or_has_another_title`).
 - Under a presenter of 0.4.0, each recording process derived an ID of its own, so a restart split the seminar, and a missed end joined two. Such an ID is no longer stored, and the files are grouped as 0.4.0 did
   (`ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar`).
+
+## The start of a turn stayed on the wrong clock
+
+A model that tested that fix found the first 5 s of a turn in the next seminar's video. Nobody presented at the recorder's restart, so the ID came after the first write, and that file stayed three days before its seminar with no ID.
+Storing the ID in it would have put it at the start of the seminar. The recorder now changes the name and the header of each file that it has written since it last knew a seminar (`file_from_before_the_id_was_known_moves_with_its_seminar`).
+
+The same model saw a seminar of 21 s listed as 72 h, all of them lost. A gap of over a day between two files of one seminar now counts as 5 s, as it does when the clock is behind (`step_of_the_clock_is_not_listed_as_days_of_outage`).
+The cost: a recorder that is really off for over a day of one seminar writes the same files, so that outage is also listed as 5 s.
