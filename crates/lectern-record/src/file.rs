@@ -72,19 +72,7 @@ impl RecordingFile {
     ) -> io::Result<Self> {
         let (muxer, header) = Muxer::new(info, &convert_to_blocks(frames, start_time))?;
         create_directory(directory)?;
-        // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
-        let date = humantime::format_rfc3339_seconds(info.start_time.max(SystemTime::UNIX_EPOCH));
-        let stem = format!("{date}_{}", info.speaker_name)
-            .replace(|character| !unicode_ident::is_xid_continue(character), "-");
-        let mut path = directory.join(format!("{stem}.mkv"));
-        let mut suffix = 1;
-        let file = loop {
-            match File::create_new(&path) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => suffix += 1,
-                result => break result?,
-            }
-            path.set_file_name(format!("{stem}_{suffix}.mkv"));
-        };
+        let (path, file) = create_unique_file(directory, info)?;
         let directory = File::open(directory)?;
         directory.sync_all()?;
         Ok(Self {
@@ -169,6 +157,27 @@ impl RecordingFile {
         }
         Ok(())
     }
+}
+
+/// Creates an empty file that is named after `info`, with a numeric suffix if that name exists.
+pub(crate) fn create_unique_file(
+    directory: &Path,
+    info: &SegmentInfo<'_>,
+) -> io::Result<(PathBuf, File)> {
+    // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
+    let date = humantime::format_rfc3339_seconds(info.start_time.max(SystemTime::UNIX_EPOCH));
+    let stem = format!("{date}_{}", info.speaker_name)
+        .replace(|character| !unicode_ident::is_xid_continue(character), "-");
+    let mut path = directory.join(format!("{stem}.mkv"));
+    let mut suffix = 1;
+    let file = loop {
+        match File::create_new(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => suffix += 1,
+            result => break result?,
+        }
+        path.set_file_name(format!("{stem}_{suffix}.mkv"));
+    };
+    Ok((path, file))
 }
 
 fn read_version(file: &File) -> io::Result<(u64, SystemTime)> {

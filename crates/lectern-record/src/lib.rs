@@ -16,6 +16,7 @@ mod queue;
 mod reader;
 mod recorder;
 mod recording;
+mod redating;
 mod reorder;
 mod repeater;
 mod seminar_end;

@@ -195,6 +195,18 @@ pub(crate) fn serialize_unfinished_prefix() -> io::Result<Vec<u8>> {
     serialize_prefix(UNKNOWN_SIZE, &[])
 }
 
+/// Returns the file offset and the bytes of Info with its checksum, in a file that lasts `duration_ms`.
+pub(crate) fn serialize_info(
+    info: &SegmentInfo<'_>,
+    duration_ms: u64,
+) -> io::Result<(u64, Vec<u8>)> {
+    let (mut muxer, _) = Muxer::new(info, &[])?;
+    muxer.duration_ms = duration_ms;
+    let (duration_offset, duration_bytes) = muxer.get_duration_field();
+    let offset = duration_offset - muxer.info_prefix.len() as u64;
+    Ok((offset, [muxer.info_prefix, duration_bytes].concat()))
+}
+
 /// Returns the bytes before Info. They are within one disk sector, which is replaced atomically.
 fn serialize_prefix(segment_size: u64, seek_head: &[u8]) -> io::Result<Vec<u8>> {
     const VOID_HEADER_BYTES: usize = 2;

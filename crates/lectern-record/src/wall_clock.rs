@@ -1,12 +1,16 @@
 //! Maps the station's monotonic clock to UTC.
 
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use lectern_types::{LocalTime, SeminarId};
 
-use crate::reader::{find_distant_seminar_end, find_distant_turn_end, find_overlap_end};
+use crate::reader::{
+    find_distant_seminar_end, find_distant_turn_end, find_overlap_end, list_unassigned_files,
+};
+use crate::redating::postdate_file;
 
 /// The time from the newest recording to the present, if the system clock is behind that recording.
 const MIN_BREAK: Duration = Duration::from_secs(5);
@@ -81,6 +85,27 @@ impl WallClock {
             self.set_sample(self.sample.0, end_time + MIN_BREAK, directory);
         }
         end_time.is_some()
+    }
+
+    /// Moves to this mapping the closed files that `previous` dated up to `now` without a seminar's ID.
+    pub(crate) fn redate_files(
+        &self,
+        previous: &Self,
+        now: LocalTime,
+        directory: &Path,
+    ) -> io::Result<()> {
+        let previous_time = previous.sample.1;
+        let offset = self
+            .sample
+            .1
+            .duration_since(previous_time)
+            .unwrap_or_default();
+        // A file can start before the sample, but that of an earlier sample starts before this range.
+        let times = previous_time - SAMPLE_TIMEOUT..=previous.convert_to_system_time(now);
+        let paths = list_unassigned_files(directory, self.id, times);
+        paths
+            .iter()
+            .try_for_each(|path| postdate_file(path, offset))
     }
 
     /// Returns whether activity at `output_time` reads the system clock and the disk.

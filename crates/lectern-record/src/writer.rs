@@ -172,12 +172,18 @@ impl Writer {
             return;
         };
         self.start_disk_operation();
+        let previous_clock = self.wall_clock.clone();
         if self.wall_clock.continue_seminar(now, id, &self.directory) {
             // A file that was created before the ID was known has the wrong date.
             for index in 0..self.recordings.len() {
                 if let Err(error) = self.recordings[index].recording.end_file() {
                     self.report_failure(0, &error);
                 }
+            }
+            if let Err(error) =
+                (self.wall_clock).redate_files(&previous_clock, now, &self.directory)
+            {
+                self.report_failure(0, &error);
             }
         }
     }
@@ -571,6 +577,58 @@ mod tests {
                 "seminar {id}"
             );
         }
+    }
+
+    #[test]
+    fn file_from_before_the_id_was_known_moves_with_its_seminar() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+        let seminar_time = now + Duration::from_secs(3 * 86_400);
+        // The second file has no ID either, but another process recorded it.
+        let other_time = now - Duration::from_secs(20);
+        for (start_time, ids) in [(seminar_time, vec![SeminarId(7)]), (other_time, vec![])] {
+            let info = SegmentInfo {
+                speaker_name: "Leuven",
+                turn_id: GRANT.nonce + 1,
+                start_time,
+            };
+            let (frames, time) = ([build_frame(0)], LocalTime::default());
+            let file = RecordingFile::create(directory.path(), &info, time, &frames);
+            let changes = vec![(time, Change::Seminar(ids))];
+            file.unwrap().append_batch(&frames, changes).unwrap();
+        }
+        let mut writer = Writer::new(directory.path().into(), SharedStatus::default());
+        let mut state = StateView::default();
+        state.seminar.id = Some(SeminarId(7));
+        for index in 0..300 {
+            if index == 200 {
+                writer.write_recording(0, Duration::ZERO);
+                writer.handle_message(Message {
+                    payload: Payload::Views((FloorView::default(), state.clone()).into()),
+                    ..build_message(build_frame(index))
+                });
+            }
+            writer.handle_message(build_message(build_frame(index)));
+        }
+        writer.end_files();
+
+        let mut files = Vec::from_iter(directory.path().read_dir().unwrap().map(|entry| {
+            let path = entry.unwrap().path();
+            let start_time = read_summary(&path).unwrap().start_time;
+            let date = humantime::format_rfc3339_seconds(start_time).to_string();
+            assert!(path.to_str().unwrap().contains(&date.replace(':', "-")));
+            let contents = crate::read_contents(std::fs::File::open(path).unwrap()).unwrap();
+            assert_eq!(contents.damaged_byte_count, 0);
+            (start_time, contents.frames[MediaKind::Audio as usize].len())
+        }));
+        files.sort_unstable();
+        let add_delay = |delay_ms| seminar_time + Duration::from_millis(delay_ms);
+        let expected = [
+            (other_time, 1),
+            (seminar_time, 1),
+            (add_delay(5001), 199),
+            (add_delay(6991), 101),
+        ];
+        assert_eq!(files, expected);
     }
 
     #[test]

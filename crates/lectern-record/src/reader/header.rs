@@ -15,7 +15,7 @@ const MAX_HEADER_BYTES: usize = 1 << 16;
 const MAX_EVENT_OFFSET: u64 = 4 << 20;
 
 #[derive(Default)]
-pub(super) struct Header {
+pub(crate) struct Header {
     pub speaker_name: String,
     pub duration_ms: u64,
     /// Missing in a file of 0.2.0.
@@ -31,7 +31,7 @@ pub(super) struct Header {
 }
 
 /// Returns an error of the kind `InvalidData` unless `source` starts like a recording.
-pub(super) fn read_header(source: impl Read) -> io::Result<Header> {
+pub(crate) fn read_header(source: impl Read) -> io::Result<Header> {
     let (mut source, mut bytes) = (source.take(MAX_HEADER_BYTES as u64), Vec::new());
     source.read_to_end(&mut bytes)?;
     if let Some(header) = parse_header(&bytes) {

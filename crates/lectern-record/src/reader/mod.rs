@@ -14,9 +14,10 @@ use std::time::{Duration, SystemTime};
 
 use lectern_types::{MediaKind, SeminarId};
 
+pub(crate) use self::header::read_header;
 use self::sectors::SectorReader;
 pub(crate) use self::start_time::{
-    find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
+    find_distant_seminar_end, find_distant_turn_end, find_overlap_end, list_unassigned_files,
 };
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};

@@ -1,6 +1,7 @@
 //! The times in the names of files, which have a file's start only to the second.
 
 use std::fs::{File, Metadata};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -67,6 +68,24 @@ pub(crate) fn find_distant_seminar_end(
         .filter_map(|(_, path)| read_summary(&path).ok())
         .find(|summary| summary.seminar_ids.contains(&id))?;
     Some(summary.start_time + Duration::from_millis(summary.duration_ms))
+}
+
+/// Returns the files that the process `clock_id` has dated within `times` since it last knew a seminar.
+pub(crate) fn list_unassigned_files(
+    directory: &Path,
+    clock_id: u32,
+    times: RangeInclusive<SystemTime>,
+) -> Vec<PathBuf> {
+    let files = list_files(directory).into_iter().rev();
+    files
+        .filter(|(name_time, path)| times.contains(name_time) && path.is_file())
+        .filter_map(|(_, path)| Some((read_summary(&path).ok()?, path)))
+        .filter(|(summary, _)| summary.clock_id == Some(clock_id))
+        .take_while(|(summary, _)| {
+            summary.seminar_ids.is_empty() && summary.seminar_end_time.is_none()
+        })
+        .map(|(_, path)| path)
+        .collect()
 }
 
 /// Returns the end of the recordings in `directory` that one starting at `time` could overlap.
