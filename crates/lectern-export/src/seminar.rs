@@ -69,7 +69,8 @@ pub struct Seminar {
 
 impl Seminar {
     /// `files` are in the order of their starts, and are at least one.
-    pub(crate) fn new(files: Vec<SeminarFile>, title: String) -> Self {
+    pub(crate) fn new(mut files: Vec<SeminarFile>, title: String) -> Self {
+        remove_clock_steps(&mut files);
         let mut seminar = Self {
             start_time: files[0].summary.start_time,
             duration_ms: 0,
@@ -202,6 +203,22 @@ impl Seminar {
         }
         outages.sort_by_key(|outage| outage.range_ms.start);
         outages
+    }
+}
+
+/// Shortens each gap above [`MIN_CLOCK_STEP`] between the sorted `files` of one seminar to [`SHORTENED_GAP_MS`].
+fn remove_clock_steps(files: &mut [SeminarFile]) {
+    let (mut end_time, mut offset) = (files[0].summary.start_time, Duration::ZERO);
+    for SeminarFile { summary, .. } in files {
+        let gap = summary
+            .start_time
+            .duration_since(end_time)
+            .unwrap_or_default();
+        end_time = end_time.max(get_end_time(summary));
+        if gap > MIN_CLOCK_STEP {
+            offset += gap - Duration::from_millis(SHORTENED_GAP_MS);
+        }
+        summary.start_time -= offset;
     }
 }
 
@@ -609,6 +626,20 @@ mod tests {
             build_named_file(0, "Algebra", &[2]),
         ]);
         assert_eq!(seminars.len(), 2, "one seminar is listed twice");
+    }
+
+    #[test]
+    fn step_of_the_clock_is_not_listed_as_days_of_outage() {
+        for (start_s, expected_lost_s) in [(80_000, 79_900), (3 * 86_400, 5)] {
+            let mut files = Vec::from(
+                [0, start_s, start_s + 110]
+                    .map(|start_s| build_named_file(start_s, "Optics", &[1])),
+            );
+            files[0].summary.is_cut_off = true;
+            let seminar = group_files(files).remove(0);
+            assert_eq!(seminar.compute_lost_ms(), 1000 * expected_lost_s);
+            assert_eq!(seminar.duration_ms, 1000 * (310 + expected_lost_s));
+        }
     }
 
     #[test]

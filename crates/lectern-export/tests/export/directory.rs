@@ -306,6 +306,28 @@ fn seminar_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() 
     assert_eq!(Video(options.output).find_onsets_s(0).len(), 1);
 }
 
+#[test]
+#[should_panic(expected = "the list is not aligned")]
+fn known_issue_files_of_two_campuses_are_listed_without_their_alignment() {
+    let [directory, second_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for directory in [&directory, &second_directory] {
+        let mut script = Script::default();
+        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
+        script.record_to(directory.path());
+        // The campuses' clocks differ by this.
+        std::thread::sleep(Duration::from_millis(600));
+    }
+    let path = &find_only_seminar(second_directory.path()).files[0].path;
+    fs::copy(path, directory.path().join("other campus.mkv")).unwrap();
+    let (_, report) = Video::export_directory(directory.path());
+    assert_eq!(report.video_ms / 1000, 2);
+    let seminar = find_only_seminar(directory.path());
+    assert_eq!(
+        seminar.duration_ms, report.video_ms,
+        "the list is not aligned"
+    );
+}
+
 /// Two campuses record a lecture, and only the second, whose clock is 4 s ahead, a question at 2 s.
 ///
 /// Returns the time of the question in the video of both.

@@ -276,6 +276,30 @@ fn each_slide_after_a_film_has_a_chapter() {
 }
 
 #[test]
+fn outage_that_ends_with_a_change_of_codec_is_listed() {
+    let mut script = Script::default();
+    let film = "color=lime:s=320x180:r=30:d=2";
+    script.add_media(0, MediaKind::Screen, 0, film, AV1_OPTIONS);
+    script.add_slide(6000, 1, "white", "320x180");
+    script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 7), "");
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let outages = find_only_seminar(directory.path()).outages;
+    let [
+        Outage {
+            range_ms,
+            speaker_name,
+        },
+    ] = &outages[..]
+    else {
+        panic!("expected one outage: {outages:?}");
+    };
+    assert_eq!(speaker_name.as_deref(), Some("Namur"));
+    let times_s = [range_ms.start, range_ms.end].map(|time_ms| time_ms as f64 / 1000.0);
+    assert_times(&times_s, &[2.0, 6.0], 0.1);
+}
+
+#[test]
 fn slide_that_continues_in_a_new_file_gets_no_second_chapter() {
     let mut script = Script::default();
     script.add_slide(0, 0, "blue", "320x180");

@@ -237,6 +237,8 @@ impl FileSummary {
             Change::Outage { duration_ms } => {
                 let end_ms = time_ms + duration_ms.min(MAX_TIME_MS);
                 self.outages_ms.push(time_ms..end_ms);
+                // The frame that ends it is in the next file if its codec is another.
+                self.duration_ms = self.duration_ms.max(end_ms);
             }
             Change::End { is_cut_off } => {
                 self.is_cut_off = is_cut_off;
