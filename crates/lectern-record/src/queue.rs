@@ -31,6 +31,8 @@ pub(crate) enum Payload {
         speaker_name: Arc<str>,
         frame: OutputFrame,
     },
+    /// The first keyframe of a stream, while it waits for its playout time.
+    TrackDeclaration(OutputFrame),
     /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
     ScreenConfirmation {
         grant: GrantId,

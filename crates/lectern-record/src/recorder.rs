@@ -103,6 +103,11 @@ impl Recorder {
         self.enqueue_message(now, payload);
     }
 
+    /// Has a file that starts before the stream of `keyframe` does list its track. The frame is not recorded.
+    pub fn declare_track(&self, now: LocalTime, keyframe: OutputFrame) {
+        self.enqueue_message(now, Payload::TrackDeclaration(keyframe));
+    }
+
     /// Queues that the holder released `grant`. Call it before the views that lack the holder.
     pub fn record_release(&self, now: LocalTime, grant: GrantId) {
         self.enqueue_message(now, Payload::Release(grant));

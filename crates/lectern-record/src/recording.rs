@@ -41,6 +41,8 @@ pub(crate) struct Recording {
     /// Whether the frames only maintain the reference chains, because the presenter ended the seminar.
     pub is_suspended: bool,
     pub event_log: EventLog,
+    /// Gives a new file the track of a stream that has no frame yet.
+    pub declared_keyframe: Option<OutputFrame>,
     reorder_queue: ReorderQueue,
     speaker_name: Arc<str>,
     timelines: [Timeline; MediaKind::ALL.len()],
@@ -67,6 +69,7 @@ impl Recording {
             start_time,
             is_suspended: false,
             event_log: EventLog::default(),
+            declared_keyframe: None,
             reorder_queue: ReorderQueue::default(),
             speaker_name,
             timelines: MediaKind::ALL.map(Timeline::new),
@@ -290,9 +293,16 @@ impl Recording {
             return Ok(0);
         }
 
+        let find_first_frame = |kind| new_frames.iter().find(|frame| frame.kind == kind);
+        let is_declaration_wrong = (self.declared_keyframe)
+            .take_if(|keyframe| find_first_frame(keyframe.kind).is_some())
+            .is_some_and(|keyframe| {
+                find_first_frame(keyframe.kind).is_some_and(|frame| frame.codec != keyframe.codec)
+            });
         let (file, byte_count) = match self.take_file() {
             Some(file)
                 if new_frames.iter().all(|frame| file.has_track(frame.kind))
+                    && !is_declaration_wrong
                     && !file.has_disk_changed() =>
             {
                 file.append_batch(new_frames, changes)?
@@ -319,7 +329,7 @@ impl Recording {
                     directory,
                     &info,
                     start_time,
-                    &[&frames, audio_frames].concat(),
+                    &[&frames, audio_frames, self.declared_keyframe.as_slice()].concat(),
                 )?
                 .append_batch(&frames, initial_changes.chain(changes).collect())?
             }

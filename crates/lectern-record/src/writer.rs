@@ -288,6 +288,11 @@ impl Writer {
                     self.prepare_recording(frame.grant, &speaker_name, FIRST_WRITE_DELAY);
                 recording.add_late_frame(message.output_time, speaker_name, frame);
             }
+            Payload::TrackDeclaration(keyframe) => {
+                if let Some(recording) = self.find_recording(keyframe.grant) {
+                    recording.declared_keyframe = Some(keyframe);
+                }
+            }
             Payload::ScreenConfirmation { grant, time } => {
                 if let Some(recording) = self.find_recording(grant) {
                     recording.confirm_screen(time);

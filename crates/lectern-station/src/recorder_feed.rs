@@ -26,6 +26,7 @@ struct Turn {
     speaker_name: Arc<str>,
     /// The newest recorded frame of each of the [`BUFFERED_KINDS`].
     last_indices: [Option<FrameIndex>; BUFFERED_KINDS.len()],
+    is_camera_declared: bool,
     is_released: bool,
 }
 
@@ -56,7 +57,7 @@ impl Turn {
     }
 
     /// Unless `is_final`, a frame after a gap stays in the buffer, where the gap may still be repaired.
-    /// So does the first frame of a stream, which may follow a gap.
+    /// So does the first frame of a stream, which may follow a gap. That of the camera declares its track meanwhile.
     fn record_buffered_frames(
         &mut self,
         recorder: &Recorder,
@@ -74,6 +75,15 @@ impl Turn {
                 match station.find_buffered_frame(self.grant, kind, last_index) {
                     Some(frame) if is_final || is_due(&frame) => {
                         self.record_frame(recorder, now, &frame)
+                    }
+                    Some(frame)
+                        if kind == MediaKind::Video
+                            && last_index.is_none()
+                            && !self.is_camera_declared
+                            && frame.capture_time + RECORDING_DELAY <= now =>
+                    {
+                        self.is_camera_declared = true;
+                        recorder.declare_track(now, frame);
                     }
                     _ => break,
                 }
@@ -179,6 +189,7 @@ impl RecorderFeed {
             grant,
             speaker_name: UNKNOWN_NAME.into(),
             last_indices: Default::default(),
+            is_camera_declared: false,
             is_released: false,
         });
         self.turns.len() - 1

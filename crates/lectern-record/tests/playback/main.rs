@@ -7,6 +7,7 @@ mod closing;
 mod codecs;
 mod conformance;
 mod late_audio;
+mod late_camera;
 mod repetition;
 mod vlc;
 
