@@ -118,6 +118,13 @@ fn wait_for_saved_page(network: &TestNetwork, page: usize) {
     });
 }
 
+/// Removes the files of the only saved deck, which is what a failed disk leaves of them.
+fn remove_uploaded_files(network: &TestNetwork) {
+    let entries = network.get_path("state").read_dir().unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path().join("files"));
+    fs::remove_dir_all(paths.find(|path| path.exists()).unwrap()).unwrap();
+}
+
 #[test]
 fn uploaded_deck_is_the_screen_and_keeps_its_page_through_a_restart() {
     let mut network = TestNetwork::start(Profile::Lossy, 2);

@@ -1,6 +1,7 @@
 //! Stalled and failed directories, and those that release 0.3.0 wrote.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::time::{Duration, Instant};
 
 use lectern_station::ProblemKind::{Files, KeyFile, Recording, ScreenInput, StateDirectory};
@@ -8,7 +9,7 @@ use lectern_trace::scenario::Profile;
 use lectern_types::MediaKind;
 use serde_json::json;
 
-use super::{DeckStation, create_blank_deck, wait_for_saved_page};
+use super::{DeckStation, create_blank_deck, remove_uploaded_files, wait_for_saved_page};
 use crate::media::read_time;
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{Signal, wait_until};
@@ -114,16 +115,11 @@ fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
     assert!(is_shown, "an image waited for its stalled disk");
 }
 
-/// A mount hides the uploaded images in the same way, until a page turn has copied them.
-#[test]
-#[should_panic(expected = "the page is not read again")]
-fn known_issue_uploaded_image_that_a_mount_hid_is_not_read_again() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let lecturer = DeckStation::start(&mut network, 0, "");
+fn upload_images(network: &TestNetwork, lecturer: &DeckStation, count: usize) {
     let command_line = "ffmpeg -f lavfi -i testsrc2=s=64x48 -frames:v 1 image.png";
     run_to_success(&mut network.create_command(command_line));
     let (image, mut body) = (fs::read(network.get_path("image.png")).unwrap(), Vec::new());
-    for number in 1..=1500 {
+    for number in 1..=count {
         let header = format!(
             "--B\r\nContent-Disposition: form-data; name=\"file\"; filename=\"{number:04}.png\"\r\n\r\n"
         );
@@ -133,10 +129,27 @@ fn known_issue_uploaded_image_that_a_mount_hid_is_not_read_again() {
     let request = ureq::put(format!("http://{}/api/deck", lecturer.console))
         .header("Content-Type", "multipart/form-data; boundary=B");
     request.config().proxy(None).build().send(&body).unwrap();
-    wait_for_saved_page(&network, 1);
-    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+    wait_for_saved_page(network, 1);
+}
+
+/// Makes the state directory a link to `name`, atomically like a mount.
+fn select_state_disk(network: &TestNetwork, name: &str) {
+    symlink(name, network.get_path("link")).unwrap();
+    fs::rename(network.get_path("link"), network.get_path("state")).unwrap();
+}
+
+#[test]
+fn uploaded_image_that_a_mount_hid_is_read_again() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    for name in ["mount-point", "disk"] {
+        fs::create_dir(network.get_path(name)).unwrap();
+    }
+    select_state_disk(&network, "mount-point");
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    upload_images(&network, &lecturer, 1500);
     // This file delays the copy until the page has been read.
-    fs::write(network.get_path("state"), "").unwrap();
+    fs::write(network.get_path("file"), "").unwrap();
+    select_state_disk(&network, "file");
     // This page is too far from the first to have been prepared.
     lecturer.turn_page(1400);
     let has_failed =
@@ -144,12 +157,32 @@ fn known_issue_uploaded_image_that_a_mount_hid_is_not_read_again() {
     wait_until("the page has failed", TIMEOUT, || {
         has_failed().then_some(())
     });
-    fs::remove_file(network.get_path("state")).unwrap();
-    lecturer.turn_page(1);
-    wait_for_saved_page(&network, 1);
-    lecturer.turn_page(1400);
-    wait_for_saved_page(&network, 1400);
-    assert!(!has_failed(), "the page is not read again");
+    select_state_disk(&network, "disk");
+    wait_until("the page is read again", TIMEOUT, || {
+        (!has_failed()).then_some(())
+    });
+    lecturer.acquire_floor();
+    lecturer.wait_for_page(1400);
+}
+
+#[test]
+fn uploaded_images_that_were_lost_with_their_disk_are_a_problem_until_another_upload() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    upload_images(&network, &lecturer, 2);
+    remove_uploaded_files(&network);
+    fs::rename(network.get_path("state"), network.get_path("failed")).unwrap();
+    wait_until("the loss is reported", TIMEOUT, || {
+        let mut problems = lecturer.get_state().problems.into_iter();
+        problems.find(|problem| problem.message.contains("must be uploaded again"))
+    });
+    assert_eq!(lecturer.upload_deck(&create_blank_deck(1)).0, 200);
+    wait_until("the problem ends", TIMEOUT, || {
+        lecturer
+            .find_problem(StateDirectory)
+            .is_none()
+            .then_some(())
+    });
 }
 
 #[test]

@@ -8,7 +8,7 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use serde_json::json;
 
-use super::{DeckStation, create_blank_deck, wait_for_saved_page};
+use super::{DeckStation, create_blank_deck, remove_uploaded_files, wait_for_saved_page};
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{create_command, wait_until};
 
@@ -33,34 +33,35 @@ fn deck_is_restored_from_a_state_directory_that_has_moved() {
     assert_eq!(station.get_deck().page, 2);
 }
 
-/// Returns the page that a restart restores after the state directory was replaced under the station, as by a mount.
-fn restore_page_after_late_mount(is_turned_after_mount: bool) -> Option<usize> {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let station = DeckStation::start(&mut network, 0, "");
+/// Returns a station whose state directory was replaced at page 2 of an upload, as by a mount.
+fn mount_disk_after_upload(network: &mut TestNetwork, is_upload_readable: bool) -> DeckStation {
+    let station = DeckStation::start(network, 0, "");
     assert_eq!(station.upload_deck(&create_blank_deck(3)).0, 200);
     station.turn_page(2);
-    wait_for_saved_page(&network, 2);
-    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
-    if is_turned_after_mount {
-        station.turn_page(3);
-        station.kill_at_page(&network, 3);
-    } else {
-        drop(station);
+    wait_for_saved_page(network, 2);
+    if !is_upload_readable {
+        remove_uploaded_files(network);
     }
-    let station = DeckStation::start(&mut network, 0, "");
-    station.get_state().deck.map(|deck| deck.page)
+    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+    station
 }
 
 #[test]
 fn deck_that_was_uploaded_before_a_mount_is_restored_after_a_page_turn() {
-    assert_eq!(restore_page_after_late_mount(true), Some(3));
+    for is_upload_readable in [true, false] {
+        let mut network = TestNetwork::start(Profile::Clear, 1);
+        let station = mount_disk_after_upload(&mut network, is_upload_readable);
+        station.turn_page(3);
+        station.kill_at_page(&network, 3);
+        assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 3);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the deck is not restored")]
-fn known_issue_deck_that_was_not_turned_since_a_mount_is_not_restored() {
-    let page = restore_page_after_late_mount(false);
-    assert_eq!(page, Some(2), "the deck is not restored");
+fn deck_that_was_not_turned_since_a_mount_is_restored() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    mount_disk_after_upload(&mut network, true).kill_at_page(&network, 2);
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
 }
 
 #[test]

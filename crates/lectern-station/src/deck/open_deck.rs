@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lectern_deck::{Canceller, DeckSource, RenderedPage, Renderer};
@@ -11,7 +11,7 @@ use lectern_types::{EncodedPage, LocalTime, PictureSize};
 use serde::{Deserialize, Serialize};
 
 use super::fingerprint::Fingerprint;
-use super::store::{DeckDirectory, SavedPosition};
+use super::store::{DeckDirectory, PdfSnapshot, SavedPosition};
 use crate::StationError;
 use crate::disk::StateDirectory;
 use crate::input::PushedScreen;
@@ -131,12 +131,15 @@ impl OpenDeck {
         if spec.origin == DeckOrigin::Settings {
             return;
         }
+        let write_time = self.fingerprint.first().and_then(|(_, _, time)| *time);
+        let snapshot = (!self.source.is_directory()).then(|| PdfSnapshot {
+            source: self.source.clone(),
+            write_time: write_time.unwrap_or_else(SystemTime::now),
+        });
         let directory = spec.directory.clone();
         match directory.map_or_else(|| DeckDirectory::new(state).map(Arc::new), Ok) {
-            Ok(directory) => spec
-                .directory
-                .insert(directory)
-                .save_position(SavedPosition {
+            Ok(directory) => spec.directory.insert(directory).save_position(
+                SavedPosition {
                     station: state.get_station_id().into(),
                     aliases: state.list_aliases(),
                     path: spec.path.clone(),
@@ -144,7 +147,9 @@ impl OpenDeck {
                     page_index: self.page_index,
                     shown_index: self.shown_index,
                     is_uploaded: spec.origin == DeckOrigin::Upload,
-                }),
+                },
+                snapshot,
+            ),
             Err(error) => {
                 self.warning = Some(format!("a restart would lose the current page: {error:#}"))
             }

@@ -8,8 +8,9 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use lectern_deck::DeckSource;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -51,6 +52,12 @@ pub(super) struct SavedPosition {
     pub is_uploaded: bool,
     /// The page that was on air last, which stands in if page `page_index` fails.
     pub shown_index: Option<usize>,
+}
+
+/// The content of a PDF file, which outlasts its disk.
+pub(super) struct PdfSnapshot {
+    pub source: DeckSource,
+    pub write_time: SystemTime,
 }
 
 /// Returns this station's newest saved deck that no running station uses, and discards those that
@@ -118,7 +125,7 @@ pub(super) fn list_recent_directories(state: &StateDirectory) -> Vec<PathBuf> {
 
 /// The directory of one deck. It is removed when this is dropped, unless it holds a saved position.
 ///
-/// Only [`Self::create`] waits for the disk.
+/// Only [`Self::create`] and [`Self::is_missing`] wait for the disk.
 pub(crate) struct DeckDirectory {
     storage: Arc<Storage>,
     writer: DiskWriter,
@@ -129,6 +136,8 @@ struct Storage {
     path: PathBuf,
     /// `None` until the directory exists.
     lock: Mutex<Option<File>>,
+    /// Whether the uploaded files were missing from `path`, and have been copied there.
+    is_copied: AtomicBool,
 }
 
 impl DeckDirectory {
@@ -147,6 +156,7 @@ impl DeckDirectory {
             storage: Arc::new(Storage {
                 path,
                 lock: lock.into(),
+                is_copied: false.into(),
             }),
             writer: DiskWriter::new(state.clone()),
         }
@@ -169,11 +179,22 @@ impl DeckDirectory {
         self.storage.path.join(UPLOAD_DIRECTORY_NAME)
     }
 
+    /// Returns whether the directory is no longer at its path, as after a mount. Saving a position restores it.
+    pub(super) fn is_missing(&self) -> bool {
+        let marker_path = self.storage.path.join(MARKER_FILE_NAME);
+        self.storage.is_created() && marker_path.try_exists().is_ok_and(|exists| !exists)
+    }
+
+    /// Returns whether missing files have been copied to their path since the last call.
+    pub(super) fn take_copied_flag(&self) -> bool {
+        self.storage.is_copied.swap(false, Ordering::Relaxed)
+    }
+
     /// Replaces the saved position, and keeps the directory from now on.
-    pub(super) fn save_position(&self, position: SavedPosition) {
+    pub(super) fn save_position(&self, position: SavedPosition, snapshot: Option<PdfSnapshot>) {
         self.is_kept.store(true, Ordering::Relaxed);
         let storage = self.storage.clone();
-        (self.writer).submit_write(move || storage.write_position(&position));
+        (self.writer).submit_write(move || storage.write_position(&position, snapshot.as_ref()));
     }
 
     /// Makes a restart ignore the directory, and has it removed when its last user drops it.
@@ -209,8 +230,12 @@ impl Storage {
         Ok(())
     }
 
-    /// Copies the uploaded files to the directory's path, if a mount has hidden the locked directory.
-    fn copy_hidden_upload(&self) -> io::Result<()> {
+    /// Copies the upload to `deck_path` if the directory is missing: from `snapshot`, or else from the locked directory.
+    fn copy_missing_upload(
+        &self,
+        deck_path: &Path,
+        snapshot: Option<&PdfSnapshot>,
+    ) -> io::Result<()> {
         let lock = lock_mutex(&self.lock);
         let Some(handle) = lock.as_ref() else {
             return Ok(());
@@ -218,27 +243,46 @@ impl Storage {
         if self.path.join(MARKER_FILE_NAME).try_exists()? {
             return Ok(());
         }
+        if let Some(PdfSnapshot { source, write_time }) = snapshot {
+            return self.copy_file(source.open_snapshot()?, *write_time, deck_path);
+        }
         let source = format!(
             "/proc/self/fd/{}/{UPLOAD_DIRECTORY_NAME}",
             handle.as_raw_fd()
         );
         let entries = fs::read_dir(source).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let upload_path = self.path.join(UPLOAD_DIRECTORY_NAME);
-        for entry in default_if_missing(entries)? {
-            create_private_directory(&upload_path)?;
-            let mut copy = NamedTempFile::new_in(&self.path)?;
-            io::copy(&mut File::open(entry.path())?, &mut copy)?;
-            // Another modification time would reload the deck.
-            copy.as_file().set_modified(entry.metadata()?.modified()?)?;
-            copy.persist(upload_path.join(entry.file_name()))?;
+        let entries = entries.map_err(|error| {
+            io::Error::other(format!(
+                "the uploaded images must be uploaded again: {error}"
+            ))
+        })?;
+        for entry in entries {
+            let (file, write_time) = (File::open(entry.path())?, entry.metadata()?.modified()?);
+            self.copy_file(file, write_time, &deck_path.join(entry.file_name()))?;
         }
+        self.is_copied.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The copy keeps `write_time`, which is a part of the deck's revision.
+    fn copy_file(&self, mut source: File, write_time: SystemTime, path: &Path) -> io::Result<()> {
+        create_private_directory(&self.path)?;
+        create_private_directory(&self.path.join(UPLOAD_DIRECTORY_NAME))?;
+        let mut copy = NamedTempFile::new_in(&self.path)?;
+        io::copy(&mut source, &mut copy)?;
+        copy.as_file().set_modified(write_time)?;
+        copy.persist(path)?;
         Ok(())
     }
 
     /// Uploaded files are synchronized before the first position, which makes a restart use them.
-    fn write_position(&self, position: &SavedPosition) -> io::Result<()> {
+    fn write_position(
+        &self,
+        position: &SavedPosition,
+        snapshot: Option<&PdfSnapshot>,
+    ) -> io::Result<()> {
         if position.is_uploaded {
-            self.copy_hidden_upload()?;
+            self.copy_missing_upload(&position.path, snapshot)?;
         }
         self.create_directory()?;
         let path = self.path.join(POSITION_FILE_NAME);

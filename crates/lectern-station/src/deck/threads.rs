@@ -170,10 +170,14 @@ impl DeckThread {
             for mut renderer in renderers.iter().flat_map(|renderer| renderer.try_lock()) {
                 renderer.stop_idle_worker();
             }
-            if origin == DeckOrigin::Upload || check_time.elapsed() < FILE_CHECK_INTERVAL {
+            if check_time.elapsed() < FILE_CHECK_INTERVAL {
                 continue;
             }
             check_time = Instant::now();
+            if origin == DeckOrigin::Upload {
+                self.check_upload()?;
+                continue;
+            }
             // Files that are still being written differ from one check to the next.
             let previous_fingerprint = std::mem::replace(
                 &mut last_fingerprint,
@@ -193,6 +197,21 @@ impl DeckThread {
                 self.reload_deck(false)?;
             }
         }
+    }
+
+    /// Saves an upload again if its directory is missing, as after a mount, and reads again the images that failed meanwhile.
+    fn check_upload(&self) -> Option<()> {
+        let (directory, has_failed_page) = self.access_deck(|deck| {
+            let has_failed_page = (0..deck.pages.len()).any(|index| deck.has_failed(index));
+            (deck.spec.directory.clone(), has_failed_page)
+        })?;
+        let directory = directory?;
+        if directory.is_missing() {
+            self.access_driver(Driver::save_position)?;
+        } else if has_failed_page && directory.take_copied_flag() {
+            self.reload_deck(false)?;
+        }
+        Some(())
     }
 
     /// Replaces the deck by its changed files, at the same page. It stays if they do not open, or if

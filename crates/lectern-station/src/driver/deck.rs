@@ -167,7 +167,7 @@ impl Driver {
         Ok(())
     }
 
-    fn save_position(&mut self) {
+    pub fn save_position(&mut self) {
         if let Some(deck) = &mut self.inputs.deck {
             deck.save_position(&self.state_directory);
         }
