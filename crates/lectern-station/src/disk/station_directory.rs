@@ -240,6 +240,19 @@ mod tests {
         );
     }
 
+    /// The disk is as in the previous test: the alias leads to another subdirectory than the own one.
+    #[test]
+    fn stations_of_one_name_and_key_keep_the_directories_that_they_had_before_aliases() {
+        let (root, aliases) = (tempfile::tempdir().unwrap(), [hash_text("key")]);
+        let ids = ["first key path", "second key path"];
+        let paths = ids.map(|id| get_path(root.path(), &hash_text(id), 1));
+        paths.iter().try_for_each(fs::create_dir).unwrap();
+        for (id, expected_path) in ids.into_iter().zip(paths) {
+            let path = StationDirectory::new(id).lock_path(root.path(), &aliases, true);
+            assert_eq!(path.unwrap(), expected_path);
+        }
+    }
+
     #[test]
     fn successor_takes_no_other_directory_while_its_predecessor_is_exiting() {
         let root = tempfile::tempdir().unwrap();
