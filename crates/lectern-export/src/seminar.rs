@@ -258,11 +258,14 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
             files = groups.drain(index..).flatten().chain(files).collect();
             files.sort_by_key(|file| file.summary.start_time);
         }
-        match groups
-            .iter_mut()
-            .rfind(|group| is_continued_after_clock_step(group, &files))
-        {
-            Some(group) => group.extend(files),
+        match groups.iter_mut().rfind(|group| {
+            is_continued_after_clock_step(group, &files)
+                || is_second_campus(group, &files) && compare_ids(group, &files) == Some(true)
+        }) {
+            Some(group) => {
+                group.extend(files);
+                group.sort_by_key(|file| file.summary.start_time);
+            }
             None => groups.push(files),
         }
     }
@@ -305,16 +308,17 @@ fn is_commanded_end_between(earlier: &[SeminarFile], later: &[SeminarFile]) -> b
     };
     let end_times = collect_previous_ends(later);
     // Two campuses that recorded one turn give one end different times.
-    let pairs = (earlier.iter()).flat_map(|first| later.iter().map(move |second| (first, second)));
-    let is_second_campus = pairs
-        .clone()
-        .any(|(first, second)| has_other_clock(first, second))
-        && pairs
-            .clone()
-            .all(|(first, second)| first.summary.clock_id != second.summary.clock_id);
     !end_times.is_empty()
         && end_times.is_disjoint(&collect_previous_ends(earlier))
-        && !is_second_campus
+        && !is_second_campus(earlier, later)
+}
+
+/// Returns whether the two groups have a turn in common, and no recording process.
+fn is_second_campus(earlier: &[SeminarFile], later: &[SeminarFile]) -> bool {
+    let mut pairs =
+        (earlier.iter()).flat_map(|first| later.iter().map(move |second| (first, second)));
+    (pairs.clone()).any(|(first, second)| has_other_clock(first, second))
+        && pairs.all(|(first, second)| first.summary.clock_id != second.summary.clock_id)
 }
 
 /// Leaves each file two IDs: its own, and one that is equal for all IDs that any file names together.
@@ -567,6 +571,19 @@ mod tests {
             });
             assert_eq!(group_files(files.into()).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn file_of_a_second_campus_joins_its_seminar_across_another_one() {
+        // The speaker stays on air through both seminars.
+        let files = [(0, 1, 1), (200, 2, 1), (3600, 1, 2)].map(|(start_s, id, clock_id)| {
+            let mut file = build_named_file(start_s, "Optics", &[id]);
+            (file.summary.turn_id, file.summary.clock_id) = (Some(1), Some(clock_id));
+            file
+        });
+        let seminars = group_files(files.into()).into_iter();
+        let file_counts = seminars.map(|seminar| seminar.files.len());
+        assert_eq!(Vec::from_iter(file_counts), [2, 1]);
     }
 
     #[test]

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 use lectern_types::{LocalTime, SeminarId};
 
 use crate::reader::{
-    find_distant_seminar_end, find_distant_turn_end, find_overlap_end, list_unassigned_files,
+    find_clock_id, find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
+    list_unassigned_files,
 };
 use crate::redating::postdate_file;
 
@@ -20,7 +21,7 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// One mapping for all turns of a seminar, which stay in sync if the system clock is set.
 #[derive(Clone)]
 pub(crate) struct WallClock {
-    /// Random for each process.
+    /// Random, unless the process continues a turn. A new one would look like a second campus's.
     pub id: u32,
     /// One instant on both clocks.
     sample: (LocalTime, SystemTime),
@@ -52,6 +53,10 @@ impl WallClock {
         turn_id: Option<u64>,
         directory: &Path,
     ) {
+        if self.last_frame_time.is_none() {
+            let earlier_id = turn_id.and_then(|id| find_clock_id(directory, id));
+            self.id = earlier_id.unwrap_or(self.id);
+        }
         if self.needs_sample(output_time) {
             let time = SystemTime::now() - age;
             let turn_end = turn_id.and_then(|id| find_distant_turn_end(directory, id, time));

@@ -328,6 +328,18 @@ fn known_issue_files_of_two_campuses_are_listed_without_their_alignment() {
     );
 }
 
+#[test]
+fn clip_that_is_played_again_after_a_restart_of_the_recorder_is_exported_twice() {
+    let directory = tempfile::tempdir().unwrap();
+    for _ in 0..2 {
+        let mut script = Script::default();
+        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
+        script.record_to(directory.path());
+    }
+    let (video, _) = Video::export_directory(directory.path());
+    assert_eq!(video.find_onsets_s(0).len(), 2);
+}
+
 /// Two campuses record a lecture, and only the second, whose clock is 4 s ahead, a question at 2 s.
 ///
 /// Returns the time of the question in the video of both.

@@ -17,7 +17,8 @@ use lectern_types::{MediaKind, SeminarId};
 pub(crate) use self::header::read_header;
 use self::sectors::SectorReader;
 pub(crate) use self::start_time::{
-    find_distant_seminar_end, find_distant_turn_end, find_overlap_end, list_unassigned_files,
+    find_clock_id, find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
+    list_unassigned_files,
 };
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
@@ -53,7 +54,7 @@ pub struct FileSummary {
     pub turn_id: Option<u64>,
     /// The capture time of the first frame.
     pub start_time: SystemTime,
-    /// Equal in all files that one process dated. Files up to release 0.4.0 have none.
+    /// Equal in all files that one process dated, and its successor if that continued a turn. Files up to release 0.4.0 have none.
     pub clock_id: Option<u32>,
     /// The time until the last frame or the end of the turn.
     pub duration_ms: u64,

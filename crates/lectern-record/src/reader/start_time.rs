@@ -1,6 +1,7 @@
 //! The times in the names of files, which have a file's start only to the second.
 
 use std::fs::{File, Metadata};
+use std::io::{Cursor, Read};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -8,7 +9,8 @@ use std::time::{Duration, SystemTime};
 use lectern_types::SeminarId;
 
 use super::header::read_header;
-use super::read_summary;
+use super::{read_contents, read_summary};
+use crate::event::Change;
 
 /// The mean time from the last frame to the last write.
 const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -17,6 +19,8 @@ const NAME_RESOLUTION: Duration = Duration::from_secs(1);
 const MAX_OVERLAP: Duration = Duration::from_secs(24 * 3600);
 /// The files among which an earlier process has left the turns that are still on air.
 const RECENT_FILE_COUNT: usize = 16;
+/// The length that is searched for a file's first events. It exceeds a first write, except after a stall.
+const MAX_FIRST_WRITE_BYTES: u64 = 4 << 20;
 
 /// Returns the files that have a time in their names, oldest first.
 fn list_files(directory: &Path) -> Vec<(SystemTime, PathBuf)> {
@@ -51,6 +55,27 @@ pub(crate) fn find_distant_turn_end(
     let (end_time, _) =
         (files.filter_map(|(_, path)| read_end(&path))).find(|(_, id)| *id == Some(turn_id))?;
     (time + MAX_OVERLAP < end_time).then_some(end_time)
+}
+
+/// Returns the clock ID of the newest recording of `turn_id`.
+pub(crate) fn find_clock_id(directory: &Path, turn_id: u64) -> Option<u32> {
+    let mut files = list_files(directory)
+        .into_iter()
+        .rev()
+        .take(RECENT_FILE_COUNT);
+    let (_, path) =
+        files.find(|(_, path)| read_end(path).is_some_and(|(_, id)| id == Some(turn_id)))?;
+    // The summary of a file that a kill has left without an index would read all of it.
+    let (mut source, mut bytes) = (
+        File::open(path).ok()?.take(MAX_FIRST_WRITE_BYTES),
+        Vec::new(),
+    );
+    source.read_to_end(&mut bytes).ok()?;
+    let events = read_contents(Cursor::new(bytes)).ok()?.events;
+    events.into_iter().find_map(|event| match event.change {
+        Change::Clock(id) => Some(id),
+        _ => None,
+    })
 }
 
 /// Returns the end of the newest recording of the seminar `id`, if it starts over [`MAX_OVERLAP`] after `time`.
