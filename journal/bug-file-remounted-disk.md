@@ -14,3 +14,5 @@ Another model found that a file that was completed under the mount point was not
 
 A third model mounted the disk while a transfer was paused, which dropped its 81%: symbols were copied only for a file that was on air. They are now copied for an hour after its last packet, unless the user has deleted them
 (`symbols_of_a_paused_transfer_outlast_a_mount_but_not_their_deletion`).
+A fourth showed that this also copied a cancelled file out of a renamed directory, and reported one that did not fit the disk. Off air, symbols now follow only to another disk, and a failure of that is no problem
+(`interrupted_file_neither_follows_a_renamed_directory_nor_is_a_problem_on_a_full_disk`).

@@ -197,9 +197,10 @@ impl PartialFile {
         is_same_file(&self.path, &self.file)
     }
 
-    /// Returns whether its file has been deleted, as opposed to hidden by a mount, or its disk has failed.
-    pub fn is_deleted(&self) -> bool {
-        !self.file.metadata().is_ok_and(|stats| stats.nlink() > 0)
+    /// Returns whether its file exists on another disk than `directory`, as after a mount but not a deletion or a renaming.
+    pub fn is_on_other_disk(&self, directory: &Path) -> bool {
+        let both_stats = self.file.metadata().ok().zip(directory.metadata().ok());
+        both_stats.is_some_and(|(stats, other)| stats.nlink() > 0 && stats.dev() != other.dev())
     }
 
     /// Returns whether `path` has its symbols or its output.

@@ -535,11 +535,16 @@ impl FileStore {
             let mut entry = self.entries.remove(&id).expect("the ID is a key");
             if let Some(old_partial) = entry.partial.take_if(|partial| !partial.is_current())
                 && (entry.is_on_air(now)
-                    || now - entry.packet_time < EVICTION_TIMEOUT && !old_partial.is_deleted())
+                    || now - entry.packet_time < EVICTION_TIMEOUT
+                        && old_partial.is_on_other_disk(directory))
             {
                 let result = self.admit_file(now, &mut entry);
-                entry.record_result(now, result);
-                if let (Some(partial), None) = (&mut entry.partial, &entry.failure) {
+                let is_admitted = result.is_ok();
+                // A file that is off air may have been cancelled. If it returns, it is admitted again.
+                if entry.is_on_air(now) {
+                    entry.record_result(now, result);
+                }
+                if is_admitted && let (Some(partial), None) = (&mut entry.partial, &entry.failure) {
                     // The earlier disk may be gone.
                     _ = partial.copy_symbols(&old_partial);
                 }

@@ -681,6 +681,25 @@ fn symbols_of_a_paused_transfer_outlast_a_mount_but_not_their_deletion() {
 }
 
 #[test]
+fn interrupted_file_neither_follows_a_renamed_directory_nor_is_a_problem_on_a_full_disk() {
+    run_in_mount_namespace(|| {
+        for is_renamed in [false, true] {
+            let (mut receiver, archive) = (Receiver::new(QUOTA_BYTES), TempDir::new().unwrap());
+            let mut spool = create_spool("a.bin", &generate_content(SIZE_BYTES, 1), 1);
+            receiver.receive_packets(&mut spool, SYMBOL_COUNT / 2);
+            receiver.now += Duration::from_secs(10);
+            let path = receiver.directory.path();
+            match is_renamed {
+                true => fs::rename(path, &archive).unwrap(),
+                false => run_mount_command("mount -n -t tmpfs -o size=64k none", &[path]),
+            }
+            let view = receiver.deliver_packets(Vec::new());
+            assert!(view.incoming.is_empty(), "{:?}", view.incoming);
+        }
+    });
+}
+
+#[test]
 fn file_that_a_mount_hides_is_stored_again() {
     run_in_mount_namespace(|| {
         let mut receiver = Receiver::new(QUOTA_BYTES);
