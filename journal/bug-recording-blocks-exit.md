@@ -18,5 +18,7 @@ Another tester lost a whole turn that began in the first of two stalls. Its firs
 (`turn_that_waited_in_a_stall_is_written_before_the_next_batch_is_taken`).
 A stall that ended in an error during the exit dropped the backlog with status 0, because only a timeout started the second writer. A disk that was stalled at the signal and still fails at the end now does too
 (`frames_are_rescued_if_a_stall_ends_in_a_failure_during_the_exit`).
+A stall that fails just before the signal, or is under 3 s old at it, still loses its frames with status 0. The queue has forgotten the frames that the writer keeps for another attempt, and no fix was attempted
+(`known_issue_frames_of_a_disk_that_fails_around_the_exit_are_not_rescued`).
 
 **Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`, `frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk`, and `known_issue_reboot_loses_the_frames_that_no_disk_took`, which is expected to fail.

@@ -53,3 +53,21 @@ fn replacement_of_a_closed_file_is_not_overwritten() {
     assert!(fs::read(&paths[0]).unwrap().iter().all(|&byte| byte == 0));
     assert_eq!(decode_frames(&paths[1], "a").len(), 200);
 }
+
+/// Only a disk that is stalled for over 3 s at the exit starts the rescue.
+#[test]
+#[should_panic(expected = "the exit drops the frames without an error")]
+fn known_issue_frames_of_a_disk_that_fails_around_the_exit_are_not_rescued() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, frames) = (root.path().join("recordings"), encode_talk(0, 5));
+    let mut recorder = Recorder::start(&directory).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::write(&directory, "not a directory").unwrap();
+    record_frames(&recorder, "Namur", &frames);
+    let result = recorder.finish_recording();
+    assert!(recorder.get_status().dropped_frame_count > 0);
+    assert!(
+        result.is_err(),
+        "the exit drops the frames without an error"
+    );
+}
