@@ -28,6 +28,7 @@ refer to the others: gray remains were there for 2.4 periods at 160x96, and for 
 
 A model that tried to fix the loss of 16 packets in H.265 found a second case: such a loss can take whole pictures, and the later ones were sent with a missing reference. ffmpeg logs that, and it now counts as damage once the decoder has had a keyframe.
 Before one it is normal, at the start of an intra refresh. A model that tested this froze a stream with intra refresh for good, since no keyframe follows. Such damage now ends after 250 pictures too, which is x265's default keyframe interval (`missing_reference_does_not_freeze_a_stream_that_has_no_further_keyframe`).
+A stream with a longer interval then sends damaged pictures until its keyframe: `known_issue_h265_picture_over_250_after_a_lost_one_is_delivered`. Until that keyframe, ffmpeg's log is the same as with intra refresh. Waiting without a limit once a stream has had two keyframes was rejected without a trial, because an encoder with intra refresh that restarts can have two as well.
 
 A hole inside one picture stays open. ffmpeg 5.1 reported 0 of 30 holes of 16 packets at random offsets in a slice, with its defaults and with every flag of `-err_detect`. Its decoder checks neither that a slice's data ends with its last block nor that the slices cover the picture, and it has no other software decoder for H.265.
 

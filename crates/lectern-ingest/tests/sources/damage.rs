@@ -221,6 +221,17 @@ fn known_issue_x265_intra_refresh_leaves_remains_of_a_loss() {
     );
 }
 
+/// Leaves no gap in the continuity counters, as the loss of any multiple of 16 packets does.
+fn remove_picture(pictures: &mut Vec<Vec<u8>>, picture_index: usize) {
+    pictures.remove(picture_index);
+    let packets = (pictures.iter_mut())
+        .flat_map(|picture| picture.chunks_mut(188))
+        .filter(|packet| [packet[1] & 0x1f, packet[2]] == [1, 0]);
+    for (index, packet) in packets.enumerate() {
+        packet[3] = packet[3] & 0xf0 | (index % 16) as u8;
+    }
+}
+
 #[test]
 fn h265_picture_that_refers_to_a_picture_of_16_lost_packets_is_withheld() {
     let (_ingest, recorder, sender) = start_udp_screen();
@@ -229,18 +240,39 @@ fn h265_picture_that_refers_to_a_picture_of_16_lost_packets_is_withheld() {
         "{source} -frames:v 4 -c:v libx265 -preset ultrafast -tune zerolatency \
          -x265-params log-level=0:keyint=3:scenecut=0:qp=10:wpp=0:pools=none -f mpegts"
     )));
-    slides.remove(1);
-    // The counters have no gap, as after the loss of any multiple of 16 packets.
-    let mut bytes = slides.concat();
-    let packets = bytes
-        .chunks_mut(188)
-        .filter(|packet| [packet[1] & 0x1f, packet[2]] == [1, 0]);
-    for (index, packet) in packets.enumerate() {
-        packet[3] = packet[3] & 0xf0 | (index % 16) as u8;
-    }
-    sender.send_bytes(&bytes);
+    remove_picture(&mut slides, 1);
+    sender.send_bytes(&slides.concat());
     recorder.wait_for_level(180);
     assert_eq!(recorder.list_levels().len(), 2);
+}
+
+/// After 250 pictures without a keyframe, the stream is taken to use intra refresh.
+#[test]
+#[should_panic(expected = "a picture without its reference was delivered")]
+fn known_issue_h265_picture_over_250_after_a_lost_one_is_delivered() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let source = describe_gray_source(60, "if(eq(N,0),60,if(lt(N,400),100,180))");
+    let mut pictures = split_pictures(&encode_bytes(&format!(
+        "{source} -frames:v 405 -c:v libx265 -preset ultrafast -tune zerolatency \
+         -x265-params log-level=0:keyint=400:scenecut=0:pools=none -f mpegts"
+    )));
+    remove_picture(&mut pictures, 1);
+    sender.send_bytes(&pictures[0]);
+    recorder.wait_for_level(60);
+    for picture in &pictures[1..] {
+        sender.send_bytes(picture);
+        std::thread::sleep(Duration::from_secs(1) / 60);
+    }
+    recorder.wait_for_level(180);
+    let is_expected = |level: &u8| {
+        [60, 100, 180]
+            .iter()
+            .any(|source| level.abs_diff(*source) <= 2)
+    };
+    assert!(
+        recorder.list_levels().iter().all(is_expected),
+        "a picture without its reference was delivered"
+    );
 }
 
 /// The continuity counter does not show the loss of 16 packets, and H.265 has no check of its own.
