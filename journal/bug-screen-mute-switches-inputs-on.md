@@ -11,3 +11,4 @@
 **Test.** `mute_of_the_screens_sound_switches_no_input_on`.
 
 A model that tested the fix found that `"mute_screen_sound": false`, or `captured`, alone still selected every input. Only a body without any field does now. The same test covers that.
+That fix accepted `null` in those two fields, which again counted as an empty body. It is refused, as before.

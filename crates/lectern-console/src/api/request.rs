@@ -1,7 +1,7 @@
 //! Request bodies, and the body of a refusal.
 
 use lectern_types::{MediaSet, SceneId, Slot};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Area;
 
@@ -35,9 +35,20 @@ pub struct SourceChange {
     /// The sources to switch off. It takes precedence over `media` and `add`.
     pub remove: Option<MediaSet>,
     /// See [`FloorRequest::mute_screen_sound`].
+    #[serde(default, deserialize_with = "deserialize_non_null")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub mute_screen_sound: Option<bool>,
     /// The media that the client captures. They are not added while the station would send its input instead.
+    #[serde(default, deserialize_with = "deserialize_non_null")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub captured: Option<MediaSet>,
+}
+
+/// Refuses `null`, which would count as an empty body and so select every input.
+fn deserialize_non_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 impl SourceChange {

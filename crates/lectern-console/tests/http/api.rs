@@ -97,6 +97,13 @@ fn refusals_name_their_cause() {
             400,
             "x + width",
         ),
+        (
+            "PATCH /api/floor",
+            r#"{"mute_screen_sound": null}"#,
+            400,
+            "null",
+        ),
+        ("PATCH /api/floor", r#"{"captured": null}"#, 400, "null"),
         ("PUT /api/description", &long_text, 400, "65536"),
         ("POST /api/questions", &long_text, 400, "500"),
         ("DELETE /api/questions/xyz", "", 400, "hexadecimal"),
