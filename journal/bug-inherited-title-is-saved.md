@@ -8,4 +8,4 @@
 
 **Fix.** The copy holds only what a user saved, and goes only to a new process. Other stations return an inherited title.
 
-**Test.** "does not save an inherited title as the station's description after a restart" in `tests/browser/slips.test.js`.
+**Test.** "does not save an inherited title as the station's description after a restart" in `tests/browser/slips.test.js`, and "return without a description that was discarded meanwhile" in `tests/browser/two-browsers.test.js`.

@@ -6,6 +6,7 @@
 
 **Cause.** The own deck's buttons had the keys whenever the floor was requested, whatever the stage showed.
 
-**Fix.** They have no keys while the stage shows another speaker, unless this station presents and that speaker's slide is live. The buttons still work.
+**Fix.** They have no keys while the stage shows another speaker, unless this station presents and the user has not gone back in that speaker's slides. The buttons still work.
+A model that tested the first fix found three gaps. A number and Enter still turned the own deck. Space was no longer cancelled, so it pressed a focused button such as Mic. A presenter got the keys back as soon as it reached the live slide, so one more press broadcast a page.
 
-**Test.** "turns no page of its own deck with a key after a hand-over" in `tests/browser/sources.test.js`.
+**Test.** "turns no page of its own deck with a key after a hand-over" and "... after going back in another speaker's slides" in `tests/browser/sources.test.js`.

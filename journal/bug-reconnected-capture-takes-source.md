@@ -12,7 +12,7 @@
 The station now stores the refused captures and the request as users left it, with a revision. A page applies that request if it is newer than the last one that it saw.
 A model that tested this found three more cases. A release that another request followed, and a mute or a release after the restart, were undone: the record now dates the newest release and each medium's removal. An End seminar that the page missed now stops its return too.
 An old disk outranked a process that had run without it: revisions now follow the wall clock.
-A hand-over, a page turn and a discarded description that the page missed before the restart are still undone, because the record does not cover them. The first has a "known issue" test.
+It also dates [a hand-over, a page turn and a change of the description](bug-late-console-undoes-hand-over.md).
 The write does not delay a mute, so a crash within it, or a failed state disk, still forgets the choice: `known_issue_replaced_capture_resumes_after_a_restart_without_the_state_directory`. A station without its disk cannot tell that capture from one that nobody touched, which must resume.
 
 **Rejected.** Storing the captures that may resume: a crash before the write, or a full disk, would stop a share that nobody had touched. A decision in the page: it cannot see a mute that came and went while it was disconnected. A refusal before the upgrade: a browser hides the status, and retries. A refusal without a confirmation of the accepted case: the page adds its source as soon as the socket opens, which would send the room's microphone.

@@ -8,6 +8,7 @@ import { after, afterEach, before, describe, it } from "node:test";
 
 import {
   clickButton,
+  clickSettled,
   createSlideFile,
   dragMouse,
   holdNextRequest,
@@ -344,9 +345,14 @@ describe("the choice of sources", () => {
     await viewer.takePresenterRole();
     await waitForText(page, "#stage-speaker", "Mons");
     await waitForInputToSettle();
-    await page.keyboard.press("End");
-    await waitForInputToSettle();
-    assert.equal((await lecturer.station.getState()).deck.page, 1);
+    await page.locator("#microphone").focus();
+    for (const keys of [["Space"], ["End"], ["2", "Enter"]]) {
+      for (const key of keys) await page.keyboard.press(key);
+      await waitForInputToSettle();
+      await page.locator("#stage").focus();
+      const { deck, own } = await lecturer.station.getState();
+      assert.deepEqual([deck.page, own.requested_media], [1, ["audio", "screen"]], keys.join());
+    }
   });
 
   it("keeps the presenter's own slide on its stage when another screen is heard first", async () => {
@@ -373,6 +379,38 @@ describe("the choice of sources", () => {
     await waitForInputToSettle();
     assert.equal((await lecturer.getOwnStatus()).presenter, "idle");
     await lecturer.waitForState(({ presenter }) => presenter === "Mons");
+  });
+
+  it("turns no page of its own deck with a key after going back in another speaker's slides", async () => {
+    await viewer.station.sendRequest("DELETE", "presenter");
+    const page = await presentSlides();
+    await openSlides(viewer.page, [70, 71]);
+    await clickSettled(page.locator(".speaker", { hasText: "Mons" }).locator(".show-screen"));
+    await waitForText(page, "#history-position", "Slide 1 of 2");
+    await viewer.station.sendRequest("PUT", "deck/page", { page: 2 });
+    await waitForText(page, "#history-position", "Slide 2 of 2");
+    await clickSettled(page.getByRole("button", { name: "Back" }));
+    await waitForText(page, "#history-position", "Not live");
+    for (const key of ["ArrowRight", "End"]) {
+      await page.keyboard.press(key);
+      await waitForInputToSettle();
+    }
+    assert.equal((await lecturer.station.getState()).deck.page, 1);
+  });
+
+  it("known issue: goes on air after a restart although another campus ended the seminar meanwhile", async () => {
+    const page = await presentSlides();
+    await lecturer.station.stop("SIGTERM");
+    await viewer.takePresenterRole();
+    await viewer.station.sendRequest("PUT", "seminar/end");
+    await viewer.station.sendRequest("DELETE", "floor");
+    await viewer.waitForState(({ slots }) => slots.every(({ state }) => state !== "held"));
+    await waitForInputToSettle();
+    await lecturer.station.start();
+    const { process_id: processId } = await lecturer.station.getState();
+    await page.waitForFunction((id) => JSON.parse(sessionStorage.getItem("floor.request")).processId === id, processId);
+    const { requested_media: media } = await lecturer.getOwnStatus();
+    assert.throws(() => assert.equal(media, null), assert.AssertionError);
   });
 
   it("does not reopen an ended seminar after a restart", async () => {

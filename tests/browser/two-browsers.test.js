@@ -1,7 +1,7 @@
 /** @file A laptop and the hall's computer on one console, while the laptop's connection drops. */
 
 import assert from "node:assert/strict";
-import { readdirSync, rmSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, it } from "node:test";
 
 import {
@@ -26,6 +26,12 @@ describe("the captures of a laptop", () => {
   const waitForCaptures = (expected) => campus.waitForState(({ own }) => own.captured_media.join() === expected);
   const waitForMicrophoneEnd = () =>
     laptop.waitForFunction(() => window.openedTracks.every((track) => track.readyState === "ended"));
+
+  const listStateFiles = (fileName) =>
+    readdirSync(network.directory, { recursive: true })
+      .filter((path) => path.startsWith("station-") && path.endsWith(`/${fileName}`))
+      .map((path) => `${network.directory}/${path}`);
+  const removeStateFiles = (fileName) => listStateFiles(fileName).forEach((path) => rmSync(path));
 
   before(async () => {
     network = await Network.start("clear");
@@ -86,11 +92,17 @@ describe("the captures of a laptop", () => {
     await campus.waitForMedia("audio,screen");
     await waitForText(laptop, "#floor-phase", "On air");
     await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 2);
-    await campus.station.sendRequest("POST", "floor", { media: ["audio", "screen"] });
-    const restoreConnections = relay.dropConnections();
-    await waitForCaptures("");
+    const restoreConnections = await disconnectLaptop();
     await choose();
     await campus.station.restart("SIGTERM");
+    return restoreConnections;
+  }
+
+  /** Removes the lease of the floor request, so that it outlasts the outage. Returns the function that ends that. */
+  async function disconnectLaptop() {
+    await campus.station.sendRequest("POST", "floor", { media: (await campus.getOwnStatus()).requested_media });
+    const restoreConnections = relay.dropConnections();
+    await waitForCaptures("");
     return restoreConnections;
   }
 
@@ -141,16 +153,110 @@ describe("the captures of a laptop", () => {
     assert.equal((await campus.getOwnStatus()).requested_media, null);
   });
 
-  it("known issue: the laptop takes the presenter role again that was given up before a restart", async () => {
+  it("do not request the floor again if a user chose to stay off air after the restart", async () => {
+    const restoreConnections = await restartWhileDisconnected(() => {});
+    await campus.station.sendRequest("DELETE", "floor");
+    restoreConnections();
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    assert.equal((await campus.getOwnStatus()).requested_media, null);
+  });
+
+  it("do not put the room's microphone in place of one that the hall started after the restart", async () => {
+    await clickButton(laptop, "Mic");
+    await campus.waitForMedia("");
+    await laptop.evaluate(() => localStorage.removeItem("device.audio"));
+    await clickButton(laptop, "Mic");
+    await laptop.waitForFunction(() => {
+      const request = JSON.parse(sessionStorage.getItem("floor.request"));
+      return request?.media.length === 1 && request.captured.length + request.foreign.length === 0;
+    });
+    const restoreConnections = await disconnectLaptop();
+    await campus.station.restart("SIGTERM");
+    await campus.station.sendRequest("POST", "floor", { media: [] });
+    const { process_id: processId } = await campus.station.getState();
+    await hall.waitForFunction((id) => sessionStorage.getItem("description.process_id") === id, processId);
+    await waitForText(hall, "#floor-phase", "On air");
+    await hall.evaluate(() => localStorage.setItem("device.audio", "default"));
+    await clickButton(hall, "Mic");
+    await campus.waitForMedia("audio");
+    await waitForCaptures("audio");
+    const floorResponse = laptop.waitForResponse((response) => response.request().method() === "POST");
+    restoreConnections();
+    await floorResponse;
+    assert.deepEqual((await campus.getOwnStatus()).captured_media, ["audio"]);
+  });
+
+  it("return to a station whose old disk holds the end of an earlier seminar", async () => {
     await campus.takePresenterRole();
-    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.isPresenter);
-    const restoreConnections = await restartWhileDisconnected(() => campus.station.sendRequest("DELETE", "presenter"));
+    await campus.station.sendRequest("PUT", "seminar/end");
+    const oldFiles = listStateFiles("seminar").map((path) => [path, readFileSync(path)]);
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.isSeminarEnded);
+    await campus.station.sendRequest("DELETE", "seminar/end");
+    await laptop.waitForFunction(() => !JSON.parse(sessionStorage.getItem("floor.request")).isSeminarEnded);
+    await campus.station.stop("SIGTERM");
+    removeStateFiles("sources");
+    for (const [path, content] of oldFiles) writeFileSync(path, content);
+    await campus.station.start();
+    await campus.waitForState(({ own }) => own.presenter === "presenting");
+  });
+
+  for (const isRequestedAgain of [false, true]) {
+    const change = isRequestedAgain ? "given up and requested again" : "given up";
+    it(`return ${isRequestedAgain ? "with" : "without"} a role that was ${change} before a restart`, async () => {
+      await campus.takePresenterRole();
+      await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.isPresenter);
+      const restoreConnections = await restartWhileDisconnected(async () => {
+        await campus.station.sendRequest("DELETE", "presenter");
+        if (isRequestedAgain) await campus.station.sendRequest("POST", "presenter");
+      });
+      restoreConnections();
+      await campus.waitForMedia("audio,screen");
+      if (isRequestedAgain) await campus.waitForState(({ own }) => own.presenter === "presenting");
+      await waitForInputToSettle();
+      assert.equal((await campus.getOwnStatus()).presenter, isRequestedAgain ? "presenting" : "idle");
+    });
+  }
+
+  it("return without turning back a page that was turned before a restart", async () => {
+    await openSlides(laptop, [3, 4]);
+    await laptop.waitForFunction(() => {
+      const request = JSON.parse(sessionStorage.getItem("floor.request"));
+      return request?.media.length === 2 && request.deck?.page === 1;
+    });
+    const restoreConnections = await disconnectLaptop();
+    await campus.station.sendRequest("PUT", "deck/page", { page: 2 });
+    await campus.station.restart("SIGTERM");
     restoreConnections();
     await campus.waitForMedia("audio,screen");
-    const { presenter } = await campus
-      .waitForState(({ own }) => own.floor === "on_air")
-      .then(() => campus.getOwnStatus());
-    assert.throws(() => assert.equal(presenter, "idle"), assert.AssertionError);
+    await waitForInputToSettle();
+    assert.equal((await campus.station.getState()).deck.page, 2);
+  });
+
+  for (const isRestarted of [false, true]) {
+    it(`return without a description that was discarded ${isRestarted ? "before a restart" : "meanwhile"}`, async () => {
+      await campus.station.sendRequest("PUT", "description", { text: "Draft" });
+      await laptop.waitForFunction(() => sessionStorage.getItem("description") === "Draft");
+      await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
+      const restoreConnections = await disconnectLaptop();
+      await campus.station.sendRequest("PUT", "description", { text: "" });
+      if (isRestarted) await campus.station.restart("SIGTERM");
+      restoreConnections();
+      await campus.waitForMedia("audio");
+      await waitForInputToSettle();
+      assert.equal((await campus.getOwnStatus()).description, "");
+    });
+  }
+
+  it("return with the description if the station lost only the file that holds it", async () => {
+    await campus.station.sendRequest("PUT", "description", { text: "Kept" });
+    await laptop.waitForFunction(() => sessionStorage.getItem("description") === "Kept");
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
+    await campus.station.stop("SIGTERM");
+    removeStateFiles("seminar");
+    await campus.station.start();
+    await campus.waitForState(({ own }) => own.description === "Kept");
+    await campus.waitForMedia("audio");
+    await campus.station.sendRequest("PUT", "description", { text: "" });
   });
 
   it("do not take the air from the room's microphone after a restart without the stored choices", async () => {
@@ -166,9 +272,7 @@ describe("the captures of a laptop", () => {
       restoreHall = hallRelay.dropConnections();
     });
     await campus.station.stop();
-    for (const name of readdirSync(network.directory).filter((name) => name.startsWith("station-"))) {
-      rmSync(`${network.directory}/${name}/sources`, { force: true });
-    }
+    removeStateFiles("sources");
     await campus.station.start();
     restoreLaptop();
     await campus.waitForMedia("audio,screen");
@@ -283,7 +387,9 @@ describe("the captures of a laptop", () => {
       [window.sharedTrack] = stream.getTracks();
       navigator.mediaDevices.getDisplayMedia = async () => stream;
     });
-    await clickButton(laptop, "Share");
+    // The page gives up a capture whose first connection ends before the station has confirmed it.
+    const isSourceChange = (response) => response.request().method() === "PATCH";
+    await Promise.all([laptop.waitForResponse(isSourceChange), clickButton(laptop, "Share")]);
     await waitForCaptures("audio,screen");
     const restoreConnections = relay.dropConnections();
     await campus.waitForState(({ own }) => own.requested_media === null);

@@ -284,4 +284,8 @@ interface SourceChoices {
   screen_sound_muted: boolean;
   release_revision: number;
   removal_revisions: number[];
+  presenter_release_revision: number;
+  capture_revisions: number[];
+  page_revision: number;
+  description_revision: number;
 }

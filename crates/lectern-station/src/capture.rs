@@ -53,6 +53,9 @@ impl CaptureInput {
                 .inputs
                 .capture_claims
                 .record_capture(kind, capture_id);
+            if !is_resumed {
+                (driver.inputs.capture_claims.record).record_capture_start(kind);
+            }
             driver.choice_file.is_needed = true;
             driver.inputs.replace_producer(kind);
             driver.inputs.lifecycle.reset_source(kind);

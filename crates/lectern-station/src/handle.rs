@@ -38,8 +38,14 @@ impl StationHandle {
 
     /// Executes a user's command.
     pub fn execute_command(&self, command: Command) -> Result<(), StationError> {
-        self.0
-            .access_driver(|driver| driver.execute_command(command))
+        self.0.access_driver(|driver| {
+            driver.execute_command(command.clone())?;
+            // A console holds a copy of the description even if it has never requested the floor.
+            driver.choice_file.is_needed |=
+                matches!(&command, Command::SetDescription(text) if text.is_empty());
+            driver.inputs.capture_claims.record.record_command(&command);
+            Ok(())
+        })
     }
 
     /// Makes the service restart a hung holder in time to resume, until the result is dropped.

@@ -251,9 +251,9 @@ export class FloorRequest {
   }
 
   /** @param {SavedRequest} saved The station may have crashed before it stored the last turn. */
-  async #restorePage({ deck }) {
+  async #restorePage({ deck, isPageOutdated }) {
     const { page, page_count: pageCount = 0 } = this.#session.state.deck ?? {};
-    if (deck && !deck.is_advancing && deck.page !== page && deck.page <= pageCount) {
+    if (deck && !isPageOutdated && !deck.is_advancing && deck.page !== page && deck.page <= pageCount) {
       await sendCommand("PUT", "deck/page", { page: deck.page });
     }
   }

@@ -30,6 +30,7 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {boolean} isSeminarEnded Whether this station had ended the seminar. Taking the role would start another.
  * @property {boolean} isScreenSoundMuted
  * @property {DeckState | null} deck The slides that were shown, or that a shared screen had interrupted.
+ * @property {boolean} [isPageOutdated] Whether a user has turned the page of `deck` since.
  * @property {{picture: string, areas: FocusArea[]} | null} focus
  */
 
@@ -60,16 +61,30 @@ export function describeRequest({ state, updateWallTime }, sources) {
 }
 
 /**
- * Returns `request` without what users undid while this tab was disconnected, before or after the restart.
- * @param {SavedRequest} request
+ * Returns `earlierRequest` without what users undid while this tab was disconnected, before or after the restart.
+ * @param {SavedRequest} earlierRequest
  * @param {StationState} state
  * @param {Set<MediaKind>} replacedKinds The captures of this tab that the station has refused.
  * @returns {SavedRequest}
  */
-export function applyMissedChoices(request, { own, seminar_ended: isSeminarEnded }, replacedKinds) {
+export function applyMissedChoices(earlierRequest, { own, seminar_ended: isSeminarEnded }, replacedKinds) {
   const { choices: newestChoices, earlier_choices: choices } = own;
+  const newCaptures = MEDIA_KINDS.filter(
+    (kind, index) =>
+      own.captured_media.includes(kind) && newestChoices.capture_revisions[index] > earlierRequest.choiceRevision,
+  );
+  const request = {
+    ...earlierRequest,
+    foreign: [...earlierRequest.foreign, ...newCaptures],
+    captured: earlierRequest.captured.filter((kind) => !newCaptures.includes(kind)),
+    isPresenter:
+      earlierRequest.isPresenter && newestChoices.presenter_release_revision <= earlierRequest.choiceRevision,
+    isPageOutdated: newestChoices.page_revision > earlierRequest.choiceRevision,
+  };
   const isReleased = newestChoices.release_revision > request.choiceRevision;
-  if (isReleased || (isSeminarEnded && request.isPresenter && !request.isSeminarEnded)) {
+  // A disk that lacks choices which this tab has seen may hold the end of an earlier seminar.
+  const isEndMissed = isSeminarEnded && !request.isSeminarEnded && choices.revision >= request.choiceRevision;
+  if (isReleased || (isEndMissed && earlierRequest.isPresenter)) {
     return { ...request, time: 0, isSeminarEnded: request.isPresenter && isSeminarEnded };
   }
   for (const [index, kind] of MEDIA_KINDS.entries()) {

@@ -26,6 +26,8 @@ export class DeckTools {
   #hasThumbnails = { window: true, fullscreen: false };
   /** @type {Set<string>} */
   #reportedProblems = new Set();
+  /** Whether the user has gone back in the slides of another speaker, who is still on the stage. */
+  #isBrowsing = false;
 
   /** @param {import("../main.js").App} app */
   constructor({ session, sources, stage }) {
@@ -58,10 +60,12 @@ export class DeckTools {
     const hasThumbnails = shownDeck !== null && this.#hasThumbnails[this.#viewMode];
     findElement("#slide-tools").hidden = !shownDeck;
     // A key that is meant for another speaker's slides must not broadcast a page of this deck.
-    const isBrowsing = !this.#session.isPresenting || document.querySelector("#history-tools.not-live") !== null;
+    const isOtherSpeaker = (this.#stage.speaker ?? this.#stage.selection.awaitedSpeaker)?.isOwn === false;
+    this.#isBrowsing =
+      isOtherSpeaker && (this.#isBrowsing || document.querySelector("#history-tools.not-live") !== null);
     findElement("#slide-tools").toggleAttribute(
       "data-ignores-keys",
-      isBrowsing && this.#stage.speaker?.isOwn === false,
+      this.#isBrowsing || (isOtherSpeaker && !this.#session.isPresenting),
     );
     findElement("#paused-deck").hidden = !deck?.is_uploaded || shownDeck !== null;
     setText("#paused-deck-name", deck ? `${deck.name}, slide ${page} of ${deck.page_count}` : "");

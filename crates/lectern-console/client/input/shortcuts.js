@@ -6,7 +6,7 @@
  * `COMMIT_DELAY_MS`, and is cancelled if it turns out to begin a word. `data-shortcut` changes that:
  * an `immediate` shortcut is harmless and does not wait, and an `isolated` one, which changes what is
  * on air, also needs that interval without another character before it. A digit that is not part of a
- * word goes to the field with `data-digits`. The buttons inside an element with `data-ignores-keys` have no keys.
+ * word goes to the field with `data-digits`. The controls inside an element with `data-ignores-keys` have no keys.
  */
 
 import { createElement, findElement } from "../dom.js";
@@ -36,11 +36,18 @@ function getShortcut({ key, shiftKey }) {
 const isCharacter = ({ key }) => key.length === 1 || key === "Dead";
 
 /** @param {string} shortcut */
-function findButton(shortcut) {
-  const buttons = [...document.querySelectorAll("button")].filter(
-    (button) =>
-      button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut) && !button.closest("[data-ignores-keys]"),
+function listButtons(shortcut) {
+  return [...document.querySelectorAll("button")].filter((button) =>
+    button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut),
   );
+}
+
+/** @param {Element | null} control */
+const acceptsKeys = (control) => !control?.closest("[data-ignores-keys]");
+
+/** @param {string} shortcut */
+function findButton(shortcut) {
+  const buttons = listButtons(shortcut).filter(acceptsKeys);
   // Of two buttons with one key, the presenter's comes first, and it is not in the stage.
   const availableButtons = buttons.filter(isAvailable);
   return availableButtons.find((button) => !button.closest("#stage")) ?? availableButtons.at(0) ?? buttons.at(0);
@@ -79,7 +86,8 @@ class ShortcutDispatcher {
     const button = findButton(getShortcut(event));
     const isTyping = performance.now() < this.#typingEndTime;
     const numberField = /** @type {HTMLElement | null} */ (document.querySelector("[data-digits]"));
-    if (/^\d$/.test(event.key) && !isTyping && this.#sequence.length === 0 && numberField?.checkVisibility()) {
+    const isFieldDigit = /^\d$/.test(event.key) && acceptsKeys(numberField);
+    if (isFieldDigit && !isTyping && this.#sequence.length === 0 && numberField?.checkVisibility()) {
       // The browser then types the digit into the field.
       numberField.focus();
       return;
@@ -90,7 +98,7 @@ class ShortcutDispatcher {
       showNotice(TYPING_NOTICE, "info");
     }
     // Space activates a focused button when it is released, unless this event is cancelled.
-    if (isAvailable(button) || (isCharacter(event) && isTyping)) event.preventDefault();
+    if (listButtons(getShortcut(event)).some(isAvailable) || (isCharacter(event) && isTyping)) event.preventDefault();
     if (event.repeat) return;
     if (!isCharacter(event) || (event.key === " " && !isTyping && this.#pendingActions.length === 0)) {
       if (event.key !== "Backspace") this.#endTyping();

@@ -10,6 +10,8 @@ const MAX_DESCRIPTION_BYTES = 65_536;
 const STORAGE_KEY = "description";
 /** Holds the ID of the station's process that had that description. */
 const PROCESS_ID_KEY = "description.process_id";
+/** Holds the `description_revision` of that description. */
+const REVISION_KEY = "description.revision";
 
 /** @param {string} text */
 const sendDescription = (text) => sendCommand("PUT", "description", { text });
@@ -75,9 +77,16 @@ export class SessionPanel {
     const text = state.own.description;
     // The same process lacks the description only if a user has discarded it.
     const isRestarted = isFirstState && sessionStorage.getItem(PROCESS_ID_KEY) !== state.process_id;
-    if (isRestarted && !text && this.#backupText) {
+    const revision = state.own.choices.description_revision;
+    const backupRevision = Number(sessionStorage.getItem(REVISION_KEY));
+    if (isRestarted && !text && this.#backupText && revision <= backupRevision) {
       sendDescription(this.#backupText);
-    } else if (text !== this.#backupText || sessionStorage.getItem(PROCESS_ID_KEY) !== state.process_id) {
+    } else if (
+      text !== this.#backupText ||
+      revision !== backupRevision ||
+      sessionStorage.getItem(PROCESS_ID_KEY) !== state.process_id
+    ) {
+      sessionStorage.setItem(REVISION_KEY, String(revision));
       this.#backupText = text;
       sessionStorage.setItem(STORAGE_KEY, text);
       sessionStorage.setItem(PROCESS_ID_KEY, state.process_id);

@@ -164,6 +164,7 @@ impl Driver {
         // The turn is sent before a thread is started for the write.
         self.flush_output();
         self.save_position();
+        self.inputs.capture_claims.record.record_page_turn();
         Ok(())
     }
 

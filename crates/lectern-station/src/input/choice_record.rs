@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lectern_types::{MediaKind, MediaSet};
+use lectern_types::{Command, MediaKind, MediaSet};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::read_wall_clock;
@@ -26,6 +26,18 @@ pub struct SourceChoices {
     /// The revision at which a user switched each medium off, or 0 if it has been on since.
     #[serde(default)]
     pub removal_revisions: [u64; MediaKind::ALL.len()],
+    /// The revision at which a client started the newest capture of each medium, or 0. A resumption does not count.
+    #[serde(default)]
+    pub capture_revisions: [u64; MediaKind::ALL.len()],
+    /// The revision at which a user gave up the presenter role, or 0 if it has been requested since.
+    #[serde(default)]
+    pub presenter_release_revision: u64,
+    /// The revision of a user's newest page turn, or 0.
+    #[serde(default)]
+    pub page_revision: u64,
+    /// The revision at which a user last saved or discarded the description, or 0.
+    #[serde(default)]
+    pub description_revision: u64,
 }
 
 impl SourceChoices {
@@ -83,6 +95,32 @@ impl ChoiceRecord {
             let revision = self.choices.advance_revision();
             self.choices.removal_revisions[kind as usize] = if is_on { 0 } else { revision };
         }
+    }
+
+    /// Records a user's successful `command`, if a console could undo it after a restart.
+    pub fn record_command(&mut self, command: &Command) {
+        let choices = &mut self.choices;
+        match command {
+            // Without a request, it still cancels the return of a console.
+            Command::ReleaseFloor => choices.release_revision = choices.advance_revision(),
+            Command::ReleasePresenter | Command::HandOverPresenter(_) => {
+                choices.presenter_release_revision = choices.advance_revision();
+            }
+            Command::RequestPresenter if choices.presenter_release_revision != 0 => {
+                choices.advance_revision();
+                choices.presenter_release_revision = 0;
+            }
+            Command::SetDescription(_) => choices.description_revision = choices.advance_revision(),
+            _ => {}
+        }
+    }
+
+    pub fn record_capture_start(&mut self, kind: MediaKind) {
+        self.choices.capture_revisions[kind as usize] = self.choices.advance_revision();
+    }
+
+    pub fn record_page_turn(&mut self) {
+        self.choices.page_revision = self.choices.advance_revision();
     }
 
     /// Adds the record of an earlier process. Choices that this process has already recorded take precedence.
