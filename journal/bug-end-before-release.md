@@ -11,3 +11,7 @@
 **Tests.** `end_reaches_the_campuses_if_the_presenter_leaves_at_once` and `scenarios/series/question-before-a-late-release.toml`.
 
 **What failed.** The first version dismissed the waiting questions too, which the search found in 1 of 3,000 series.
+
+**After a restart.** A model that read the code saw that a restarted campus ignored the holder's flag, because it no longer knew whose queue it had. It showed the ended seminar and accepted questions.
+That presenter's nonce is now stored: `restarted_campus_learns_of_the_end_from_a_holder_that_gave_up_the_role` failed before.
+The holder's tag cannot replace the nonce, since the flag stays set in a later seminar: `holder_s_end_removes_nothing_of_a_later_seminar_at_a_restarted_campus`.

@@ -18,9 +18,10 @@
 | A campus that had just started asked, and then heard an end from before that. The question was dismissed unsent. | A model on real stations, and series seed 1004632 | An end spares waiting questions. An ended presenter announces the end's time, which closes only earlier ones. | `question_that_waits_for_a_presenter_outlasts_a_repeated_end`, `end_closes_only_the_questions_of_an_outage_that_preceded_it` |
 | A successor's time of the end was late by two channel delays, and closed a question from 0.4 s after it. | Series seed 1005942 | A time from a packet counts as 1 s earlier. | `question_from_just_after_the_end_joins_the_seminar_of_a_successor` |
 | A question joined a seminar through a summary that was already in flight, and expired with it unsent. | Series seed 2002512 | It waits for a summary that arrives 1 s later. | `summary_from_before_a_question_does_not_make_it_expire` |
+| Once an end spared waiting questions, one from before it entered the next seminar if its campus had restarted, or had started in the outage. | A model on real stations | Every waiting question has a time, and its age is stored. | `end_closes_the_earlier_question_of_a_restarted_campus`, `end_closes_the_earlier_question_of_a_campus_that_started_in_its_outage`, `end_closes_the_question_of_a_campus_that_rebooted_before_it` |
 
 **Cost.** A question from an outage in the last second before the end enters the next seminar.
 
 **Open.** After a reboot only the wall clock could date the end, and one that is behind would close questions of the next seminar. So the question is kept:
 `known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter`.
-The time of a waiting question is not stored either, so one whose campus restarts in the outage now outlasts an end that it hears: `known_issue_question_of_a_restarted_campus_outlasts_the_end`.
+The same holds for the question's own time if its campus reboots after the end: `known_issue_question_of_a_rebooted_campus_outlasts_the_end`.

@@ -12,4 +12,6 @@ An end under the grant in which the user gave it is never undone this way, so a 
 **Tests.** `presenter_that_repeats_an_end_joins_a_later_seminar` and `campuses_return_their_queue_under_a_repeated_end` failed before.
 
 **Cost.** A campus that missed the end of the later seminar makes the presenter start one too, as a model showed on real stations: `known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one`.
+The fix stays, because the old bug needed no outage and hid a running seminar's queue from its presenter. A presenter that has heard the later end starts a seminar too.
+It gets the same packets as when the later presenter crashed, as `later_seminar_whose_end_a_campus_missed_looks_like_a_running_one` shows. A station that heard the end does not yet remove the returned title.
 Campuses whose users have not used the channel since a restart submit nothing, and still show their poll and replies under the repeated end.

@@ -149,7 +149,8 @@ impl Replies {
         self.evicted_ids = ids;
     }
 
-    fn is_orphan(&self, reply: &Reply) -> bool {
+    /// Returns whether the last presenter's list is known to lack `reply`.
+    pub(crate) fn is_orphan(&self, reply: &Reply) -> bool {
         (self.announced_replies.as_ref()).is_some_and(|list| {
             list.iter()
                 .all(|other| other.question.id != reply.question.id)

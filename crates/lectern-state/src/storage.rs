@@ -42,6 +42,10 @@ pub(crate) struct Storage {
     pub poll_opening_time: Option<LocalTime>,
     /// The last seminar that a user ended, and a time until which it is known to have run.
     pub end_time: Option<(SeminarId, LocalTime)>,
+    /// The latest time at which each waiting question can have been asked.
+    pub ask_times: Vec<(QuestionId, LocalTime)>,
+    /// The nonce of the last presenter's grant, if the snapshot's queue is that presenter's.
+    pub queue_author_nonce: Option<u64>,
     is_urgent: bool,
     needs_refresh: bool,
     last_write_time: Option<LocalTime>,
@@ -108,6 +112,9 @@ impl Storage {
         state.poll_age = self.poll_opening_time.map(|time| now - time);
         state.end_age = self.end_time.map(|(id, time)| (id, now - time));
         state.speaker_age = Some(now - speaker_time);
+        state.question_ages =
+            Vec::from_iter(self.ask_times.iter().map(|&(id, time)| (id, now - time)));
+        state.queue_author_nonce = self.queue_author_nonce;
         self.in_progress = (self.unwritten.take()).or_else(|| Some(self.confirmed.clone()));
         (self.is_urgent, self.last_write_time) = (false, Some(now));
         self.write_count += 1;

@@ -20,7 +20,7 @@ pub(crate) struct Title {
     pub rank: u32,
     /// Whether `text` is empty because a user deleted the title.
     pub is_deleted: bool,
-    /// Whether `text` is empty because of a release that is known to have left no speaker.
+    /// Whether `text` is empty after a release that is known to have left no speaker. A deletion may precede that.
     pub is_cleared: bool,
     /// The presenter of release 0.4.0 that last announced a title.
     titled_grant: Option<GrantId>,
@@ -72,7 +72,7 @@ impl Title {
     /// Clears the title at a release that is known to have left no speaker.
     pub(crate) fn confirm_clearing(&mut self) {
         self.clear_text();
-        self.is_cleared = !self.is_deleted && self.rank > 0;
+        self.is_cleared = self.rank > 0;
     }
 
     /// Empties the title and returns it. It counts as replaced once another follows.
@@ -93,7 +93,7 @@ impl Title {
     /// Returns what a presenter announces beside the title.
     pub(crate) fn get_order(&self) -> Option<TitleOrder> {
         (self.is_known() || self.is_cleared).then(|| TitleOrder {
-            is_cleared: self.is_cleared,
+            is_cleared: self.is_cleared && !self.is_deleted,
             rank: self.rank,
             checksum_bits: TitleOrder::compute_checksum_bits(&self.text),
         })
@@ -135,7 +135,9 @@ impl Title {
                 order.rank < self.rank && is_inherited
                     || order.rank <= self.rank && self.replaced_checksums.contains(&checksum)
             });
-            if is_stale && self.is_known() && !directives.is_title_new {
+            // After a release, a deletion no longer overrides a presenter's own description.
+            let has_precedence = self.is_known() && (is_inherited || !self.is_cleared);
+            if is_stale && has_precedence && !directives.is_title_new {
                 self.stale_checksum = Some(checksum);
                 return;
             }

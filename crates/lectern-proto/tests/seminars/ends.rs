@@ -117,21 +117,105 @@ fn summary_from_before_a_question_does_not_make_it_expire() {
     network.assert_shown(&["Next?"], &[], None);
 }
 
-/// The time of a waiting question is not stored.
-#[test]
-#[should_panic(expected = "the question outlasts the end")]
-fn known_issue_question_of_a_restarted_campus_outlasts_the_end() {
+/// Returns a network whose campus has asked in an outage. If `has_heard_seminar` is false, it started in that.
+fn ask_in_outage(has_heard_seminar: bool) -> Network {
     let mut network = Network::start();
     network.hosts[CAMPUS].is_downlink_cut = true;
+    if !has_heard_seminar {
+        network.start_station(CAMPUS);
+    }
     network.advance_s(10);
     network.ask_question(CAMPUS, "Before?");
+    network
+}
+
+/// Asserts that the campus closes its first question when its outage ends, and keeps one from after the end.
+fn assert_only_the_earlier_question_is_closed(mut network: Network) {
+    network.ask_question(CAMPUS, "After?");
     network.start_station(CAMPUS);
-    network.run_chair_command(LECTURER, SetSeminarEnded(true));
     network.hosts[CAMPUS].is_downlink_cut = false;
     network.advance_s(10);
-    assert!(network.hosts[CAMPUS].view.chair.is_ended);
-    let is_closed = get_own_status(&network) == QuestionStatus::Dismissed;
+    let view = &network.hosts[CAMPUS].view;
+    assert!(view.chair.is_ended);
+    assert_eq!(view.own_questions[1].status, QuestionStatus::Stored);
+    let is_closed = view.own_questions[0].status == QuestionStatus::Dismissed;
     assert!(is_closed, "the question outlasts the end");
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    network.ask_question(CAMPUS, "After?");
+    network.advance_s(5);
+    network.assert_shown(&["After?"], &[], None);
+}
+
+#[test]
+fn end_closes_the_earlier_question_of_a_restarted_campus() {
+    let mut network = ask_in_outage(true);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.start_station(CAMPUS);
+    assert_only_the_earlier_question_is_closed(network);
+}
+
+#[test]
+fn end_closes_the_earlier_question_of_a_campus_that_started_in_its_outage() {
+    let mut network = ask_in_outage(false);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    assert_only_the_earlier_question_is_closed(network);
+}
+
+#[test]
+fn end_closes_the_question_of_a_campus_that_rebooted_before_it() {
+    let mut network = ask_in_outage(true);
+    network.reboot_station(CAMPUS);
+    network.advance_s(3);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    assert_only_the_earlier_question_is_closed(network);
+}
+
+/// Only a wall clock could date the question, and one that is ahead would close a question from after the end.
+#[test]
+#[should_panic(expected = "the question outlasts the end")]
+fn known_issue_question_of_a_rebooted_campus_outlasts_the_end() {
+    let mut network = ask_in_outage(true);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.reboot_station(CAMPUS);
+    assert_only_the_earlier_question_is_closed(network);
+}
+
+#[test]
+fn restarted_campus_learns_of_the_end_from_a_holder_that_gave_up_the_role() {
+    for start_count in [1, 2] {
+        let mut network = Network::start_with_entries();
+        network.stop_station(CAMPUS);
+        network.run_chair_command(LECTURER, SetSeminarEnded(true));
+        network.run_command(LECTURER, Command::ReleasePresenter);
+        for _ in 0..start_count {
+            network.start_station(CAMPUS);
+            network.advance_ms(1);
+        }
+        network.advance_s(5);
+        network.assert_shown(&[], &[], None);
+        assert!(network.hosts[CAMPUS].view.chair.is_ended);
+    }
+}
+
+#[test]
+fn holder_s_end_removes_nothing_of_a_later_seminar_at_a_restarted_campus() {
+    for has_backup in [false, true] {
+        let mut network = Network::start_with_entries();
+        let (content, time) = network.hosts[CAMPUS].disk.clone().unwrap();
+        network.run_chair_command(LECTURER, SetSeminarEnded(true));
+        network.run_command(LECTURER, Command::ReleasePresenter);
+        network.take_role(SUCCESSOR);
+        network.ask_question(CAMPUS, "Next?");
+        network.stop_station(SUCCESSOR);
+        network.advance_s(10);
+        network.start_station(CAMPUS);
+        if has_backup {
+            let (now, station) = (network.now, network.get_station(CAMPUS));
+            station.restore_state(now, &content, now - time).unwrap();
+        }
+        network.advance_s(5);
+        network.assert_shown(&["Next?"], &[], None);
+    }
 }
 
 #[test]

@@ -122,3 +122,29 @@ fn poll_of_a_slow_clock_looks_like_an_older_one_after_a_reboot() {
     });
     assert!(newer == older, "the disks or the packets differ");
 }
+
+/// The lecturer repeats its end. The campus has missed either the end of the successor's seminar or its crash.
+#[test]
+fn later_seminar_whose_end_a_campus_missed_looks_like_a_running_one() {
+    let [ended, running] = [true, false].map(|is_ended| {
+        let mut network = Network::start();
+        network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
+        network.stop_station(LECTURER);
+        network.take_role(SUCCESSOR);
+        network.ask_question(CAMPUS, "Why?");
+        network.hosts[CAMPUS].is_downlink_cut = true;
+        let end_time = network.now + Duration::from_secs(20);
+        network.run_chair_command(SUCCESSOR, ChairCommand::SetSeminarEnded(is_ended));
+        network.stop_station(SUCCESSOR);
+        advance_to(&mut network, end_time);
+        assert_eq!(network.hosts[WITNESS].view.chair.is_ended, is_ended);
+        network.packets.clear();
+        network.hosts[CAMPUS].is_downlink_cut = false;
+        network.start_station(LECTURER);
+        network.take_role(LECTURER);
+        network.advance_s(15);
+        assert_eq!(network.hosts[LECTURER].view.questions.len(), 1);
+        network.packets
+    });
+    assert!(ended == running, "the packets differ");
+}

@@ -8,6 +8,7 @@ mod network;
 mod ordering;
 mod random_histories;
 mod stale_stations;
+mod storage;
 mod students;
 mod titles;
 mod wall_clocks;

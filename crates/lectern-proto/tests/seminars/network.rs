@@ -29,6 +29,7 @@ pub struct Host {
     pub disk: Disk,
     pub is_downlink_cut: bool,
     pub is_uplink_cut: bool,
+    pub is_disk_stalled: bool,
     pub floor: FloorView,
 }
 
@@ -87,6 +88,14 @@ impl Network {
         }
         (host.station, host.view, host.floor) =
             (Some(station), Default::default(), Default::default());
+    }
+
+    /// Like [`Self::start_station`] after a reboot, so that only the wall clock dates the disk.
+    pub fn reboot_station(&mut self, index: usize) {
+        let (content, time) = self.hosts[index].disk.take().unwrap();
+        self.start_station(index);
+        let (now, station) = (self.now, self.get_station(index));
+        (station.restore_state_from_wall_time(now, &content, convert_to_unix_time(time))).unwrap();
     }
 
     /// Kills the process, and waits until its packets have arrived.
@@ -248,7 +257,9 @@ impl Network {
         if station.poll_timeout().is_some_and(|time| time <= now) {
             station.handle_timeout(now);
         }
-        while let Some(content) = station.poll_write(now) {
+        while !host.is_disk_stalled
+            && let Some(content) = station.poll_write(now)
+        {
             host.disk = Some((content, now));
             station.finish_write(now);
         }

@@ -377,10 +377,5 @@ fn restarted_presenter_closes_a_question_from_before_the_end() {
 #[test]
 #[should_panic(expected = "a question of the ended seminar is queued")]
 fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter() {
-    assert_question_from_before_the_end_is_closed(|network| {
-        let (content, time) = network.hosts[LECTURER].disk.take().unwrap();
-        network.start_station(LECTURER);
-        let (now, station) = (network.now, network.get_station(LECTURER));
-        (station.restore_state_from_wall_time(now, &content, convert_to_unix_time(time))).unwrap();
-    });
+    assert_question_from_before_the_end_is_closed(|network| network.reboot_station(LECTURER));
 }

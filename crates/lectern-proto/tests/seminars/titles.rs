@@ -107,3 +107,41 @@ fn outage_that_hides_the_last_speaker_clears_no_other_station_s_title() {
         network.assert_title("Optics");
     }
 }
+
+/// The station `index` is off while the witness deletes the lecturer's title and releases, and then presents.
+fn assert_title_after_deletion_and_release(
+    index: usize,
+    is_campus_restarted: bool,
+    expected: &str,
+) {
+    let mut network = Network::start_with_entries();
+    network.ask_question(SUCCESSOR, "How?");
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(WITNESS);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.stop_station(index);
+    set_title(&mut network, WITNESS, "");
+    network.run_command(WITNESS, Command::ReleaseFloor);
+    if is_campus_restarted {
+        network.start_station(CAMPUS);
+        network.ask_question(CAMPUS, "When?");
+    }
+    network.start_station(index);
+    network.take_role(index);
+    network.advance_s(15);
+    network.assert_title(expected);
+}
+
+#[test]
+fn deletion_before_a_release_does_not_erase_a_returning_lecturer_s_own_title() {
+    for is_campus_restarted in [false, true] {
+        assert_title_after_deletion_and_release(LECTURER, is_campus_restarted, "Optics");
+    }
+}
+
+#[test]
+fn deleted_title_does_not_return_from_a_successor_after_a_release() {
+    for is_campus_restarted in [false, true] {
+        assert_title_after_deletion_and_release(SUCCESSOR, is_campus_restarted, "");
+    }
+}

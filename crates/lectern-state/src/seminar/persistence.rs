@@ -24,6 +24,8 @@ impl Seminar {
             poll_age: None,
             end_age: None,
             speaker_age: None,
+            question_ages: Vec::new(),
+            queue_author_nonce: None,
             presenter_nonce: None,
             seminar: Some(StoredSeminar {
                 identity: self.identity.current,
@@ -210,7 +212,7 @@ impl Seminar {
         self.title.is_deleted |= stored.title.is_deleted && self.title.text.is_empty();
         // A presenter that this process has heard may have had a later title.
         self.title.is_cleared |=
-            stored.title.is_cleared && self.queue_author.is_none() && !self.title.is_known();
+            stored.title.is_cleared && self.queue_author.is_none() && self.title.text.is_empty();
         self.restore_title(stored.title.text);
         self.chair.directives.is_slot_reserved |=
             stored.chair.directives.is_slot_reserved && !self.chair.is_reservation_entered;

@@ -42,7 +42,8 @@ impl InheritedEntries {
 
 impl Seminar {
     pub(super) fn list_inherited_entries(&self, seminar_id: SeminarId) -> InheritedEntries {
-        let replies = self.replies.replies.iter();
+        // A presenter that has missed a reply can have its question's dismissal from a campus.
+        let replies = (self.replies.replies.iter()).filter(|reply| !self.replies.is_orphan(reply));
         InheritedEntries {
             seminar_id,
             question_ids: list_ids(&self.questions.queue().questions),

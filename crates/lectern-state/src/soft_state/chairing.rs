@@ -129,6 +129,9 @@ impl SoftState {
                 (self.seminar)
                     .apply_continued_rank(tag, announcement.summary.directives.continued_rank);
             }
+            if self.storage.confirmed.presentation.is_none() {
+                continue;
+            }
             // The reverse order applies an offered poll before its answers.
             for item in announcement.items.iter().rev().flatten() {
                 self.seminar.apply_submission(tag, item);

@@ -47,9 +47,16 @@ impl SoftState {
 
     /// Returns whether `grant` was the last presenter of the running seminar. It may have left before its next summary.
     fn has_missed_end(&self, grant: GrantId) -> bool {
-        self.seminar.queue_author == Some(grant)
-            && self.expiry_timers.last_presenter == Some(grant)
-            && self.seminar.is_running()
+        self.get_queue_author_nonce() == Some(grant.nonce) && self.seminar.is_running()
+    }
+
+    /// Returns the nonce of the last presenter, also from before a restart, if the queue is that presenter's.
+    pub(super) fn get_queue_author_nonce(&self) -> Option<u64> {
+        if self.first_presenter_time.is_none() {
+            return self.restored_author_nonce;
+        }
+        let grant = self.seminar.queue_author?;
+        (self.expiry_timers.last_presenter == Some(grant)).then_some(grant.nonce)
     }
 
     /// Records that the user gives up the presenter role, before the floor view that shows it.
@@ -61,10 +68,8 @@ impl SoftState {
 
     /// Ends the seminar if its timers have expired.
     pub(super) fn update_expiry(&mut self, now: LocalTime) {
-        if let Some(grant) = self.seminar.queue_author
-            && self.has_missed_end(grant)
-            && (self.get_announcement(grant))
-                .is_some_and(|state| state.summary.report.has_ended_seminar)
+        if (self.get_reports().into_iter().flatten())
+            .any(|(grant, report)| report.has_ended_seminar && self.has_missed_end(grant))
         {
             self.seminar.apply_missed_end();
         }
@@ -158,8 +163,22 @@ impl SoftState {
         self.last_ask_time = Some(now);
         let waiting_ids = &self.seminar.questions.waiting_ids;
         self.ask_times.retain(|(id, _)| waiting_ids.contains(id));
-        self.ask_times
-            .extend(self.seminar.is_running().then_some((id, now)));
+        self.ask_times.push((id, now));
+    }
+
+    /// Dates the waiting questions from a disk by `stored_times`. Any other was asked by `now`.
+    pub(super) fn restore_ask_times(
+        &mut self,
+        now: LocalTime,
+        stored_times: &[(QuestionId, LocalTime)],
+    ) {
+        for &id in &self.seminar.questions.waiting_ids {
+            let has_id = |entry: &&(QuestionId, LocalTime)| entry.0 == id;
+            if !self.ask_times.iter().any(|entry| has_id(&entry)) {
+                let entry = stored_times.iter().find(has_id);
+                self.ask_times.push(entry.copied().unwrap_or((id, now)));
+            }
+        }
     }
 
     /// A station may learn of an end long after it, from a late summary or from its disk. A time that is

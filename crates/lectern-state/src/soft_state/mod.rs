@@ -61,6 +61,8 @@ pub struct SoftState {
     ending_grant: Option<GrantId>,
     /// The wall time of the stored state, if that was merged as unexpired.
     unexpired_write_time_s: Option<u32>,
+    /// The nonce of the presenter whose queue an earlier process stored.
+    restored_author_nonce: Option<u64>,
     storage: Storage,
     interrupted_role: Option<InterruptedRole>,
     /// The role that an earlier process held under a resumable grant, until this one presents under another.
@@ -79,7 +81,7 @@ pub struct SoftState {
     running_time: Option<(SeminarId, LocalTime)>,
     /// The last seminar that a user ended, and a time until which it is known to have run.
     end_time: Option<(SeminarId, LocalTime)>,
-    /// When each own question was asked that waits for the presenter of a running seminar.
+    /// The latest time at which each own question that waits for a presenter can have been asked.
     ask_times: Vec<(QuestionId, LocalTime)>,
     /// When the newest question was asked that waits for any presenter.
     last_ask_time: Option<LocalTime>,
@@ -110,6 +112,7 @@ impl SoftState {
             has_entered_description: false,
             ending_grant: None,
             unexpired_write_time_s: None,
+            restored_author_nonce: None,
             storage: Storage::default(),
             interrupted_role: None,
             resumed_role: None,
@@ -322,6 +325,11 @@ impl SoftState {
         self.seminar.polls.unix_time_s = self.convert_to_unix_time(now);
         self.update_expiry(now);
         self.interrupted_role.take_if(|role| role.deadline <= now);
+        // A new presenter's first presentation does not wait for a write, so only the second has submissions.
+        if self.is_presenter() && self.storage.confirmed.presentation.is_none() {
+            let presentation = self.update_seminar(now);
+            self.update_storage(presentation);
+        }
         let presentation = self.update_seminar(now);
         self.record_end_time(now);
         self.seminar.polls.record_current_poll(now);

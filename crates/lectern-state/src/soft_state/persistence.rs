@@ -127,8 +127,18 @@ impl SoftState {
         // A wall clock that is behind would date the end too late.
         let end_age = state.end_age.filter(|_| write_time_s.is_none());
         self.end_time = (self.end_time).or(end_age.map(|(id, age)| (id, store_time - age)));
+        // One that is ahead would date a question too early.
+        let question_ages = state
+            .question_ages
+            .iter()
+            .filter(|_| write_time_s.is_none());
+        let ask_times = Vec::from_iter(question_ages.map(|&(id, age)| (id, store_time - age)));
+        // The entries that this process already has may be from a later presenter.
+        self.restored_author_nonce = (state.queue_author_nonce)
+            .filter(|&nonce| own_id.is_none() || self.restored_author_nonce == Some(nonce));
         self.seminar
             .restore_state(state, expiry, unverified_deadline_s);
+        self.restore_ask_times(now, &ask_times);
         // A wall clock cannot date the poll, since these times are to correct one.
         let polls = &mut self.seminar.polls;
         if write_time_s.is_none() && polls.get_current_id() == poll_id {
@@ -181,6 +191,8 @@ impl SoftState {
             .set_presenter_heard(self.get_presenter_grant().is_some());
         self.storage.poll_opening_time = self.seminar.polls.opening.get_lower_bound();
         self.storage.end_time = self.end_time;
+        self.storage.ask_times.clone_from(&self.ask_times);
+        self.storage.queue_author_nonce = self.get_queue_author_nonce();
         self.storage.set_state(snapshot, confirmations);
     }
 

@@ -300,3 +300,22 @@ fn repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant() {
     assert!(network.views[0].chair.is_ended);
     assert!(!network.views[CAMPUS].chair.is_ended);
 }
+
+#[test]
+fn old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant() {
+    let mut network = Network::new(4);
+    network.old_release_index = Some(OLD_PRESENTER);
+    (network.stations[0].set_description(network.now, "Optics".into())).unwrap();
+    submit_body(&mut network, 0, &build_untagged_body("Why?"));
+    network.cut_index = Some(OLD_PRESENTER);
+    let id = network.views[0].questions[0].id;
+    network.run_chair_command(0, ChairCommand::ReplyToQuestion(id, "Yes.".into()));
+    network.cut_index = None;
+    for _ in 0..2 {
+        network.nonce += 1;
+        network.set_floor(&[OLD_PRESENTER, CAMPUS], Some(OLD_PRESENTER));
+        network.advance_ms(5000);
+        assert!(network.views[OLD_PRESENTER].questions.is_empty());
+        assert_eq!(network.views[CAMPUS].replies.len(), 1);
+    }
+}

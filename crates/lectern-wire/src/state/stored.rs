@@ -39,6 +39,8 @@ const SEMINAR_FIELD: u8 = 5;
 const POLL_AGE_FIELD: u8 = 6;
 const END_AGE_FIELD: u8 = 7;
 const SPEAKER_AGE_FIELD: u8 = 8;
+const QUESTION_AGES_FIELD: u8 = 9;
+const QUEUE_AUTHOR_FIELD: u8 = 10;
 /// The type of an item's field is this plus its kind.
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
@@ -68,6 +70,10 @@ pub struct StoredState {
     pub end_age: Option<(SeminarId, Duration)>,
     /// The time since this station last heard a speaker. `None` in a file of release 0.4.0.
     pub speaker_age: Option<Duration>,
+    /// The shortest time for which each own question that waits for a presenter can have existed.
+    pub question_ages: Vec<(QuestionId, Duration)>,
+    /// The nonce of the last presenter's grant, if the queue is that presenter's.
+    pub queue_author_nonce: Option<u64>,
     /// The nonce of the grant under which this station presents, or did until an interruption.
     pub presenter_nonce: Option<u64>,
     /// `None` in a file of release 0.4.0.
@@ -224,6 +230,17 @@ impl StoredState {
                 write_duration(value, age)
             });
         }
+        if !self.question_ages.is_empty() {
+            write_field(&mut bytes, QUESTION_AGES_FIELD, |value| {
+                write_list(value, &self.question_ages, |value, &(id, age)| {
+                    value.put_u64(id.0);
+                    write_duration(value, age);
+                })
+            });
+        }
+        if let Some(nonce) = self.queue_author_nonce {
+            write_field(&mut bytes, QUEUE_AUTHOR_FIELD, |value| value.put_u64(nonce));
+        }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
                 value.extend(item.to_bytes())
@@ -258,6 +275,12 @@ impl StoredState {
                     state.end_age = Some((read_seminar_id(value)?, read_duration(value)?))
                 }
                 SPEAKER_AGE_FIELD => state.speaker_age = Some(read_duration(value)?),
+                QUESTION_AGES_FIELD => {
+                    state.question_ages = read_list(value, MAX_LIST_LENGTH, |value| {
+                        Ok((QuestionId(value.read_u64()?), read_duration(value)?))
+                    })?
+                }
+                QUEUE_AUTHOR_FIELD => state.queue_author_nonce = Some(value.read_u64()?),
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));
