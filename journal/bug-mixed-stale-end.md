@@ -12,3 +12,6 @@
 
 **Cost.** A campus of 0.4.0 does not show such a repeated end. Its questions wait until the next seminar: `known_issue_campus_of_0_4_0_does_not_show_a_repeated_end`.
 The presenter hears the same whether or not such campuses hold a later seminar, which the flag would delete: `end_that_an_old_campus_must_ignore_looks_like_one_that_it_must_show`.
+
+**Regression.** A model on real stations found that a lecturer that heard such a presenter's end, and stopped before its release, stored the rank of its first hearing. A campus that had missed the end then continued the seminar.
+The end now raises the rank too: `lecturer_that_stopped_after_an_old_presenter_s_end_names_it_to_a_campus` failed before.

@@ -11,7 +11,7 @@ It does not hide the whole seminar, which would take along a question that it ha
 
 **Test.** `old_presenter_that_dropped_the_replies_shows_the_end_to_a_campus_that_missed_it` failed before.
 
-**Regression.** A model that read the fix saw that a presenter can also have such a dismissal from a campus, without the reply. Its next grant then looked like an end.
+**Regression.** A model on real stations showed that a presenter can also have such a dismissal from a campus, without the reply. Its next grant then looked like an end.
 A reply that the last presenter lacked no longer counts: `old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant` failed before. A campus that restarts between the two grants no longer knows that, and can still hide the reply.
 
 **Open.** A seminar without a reply leaves no such trace, since **Clear** also dismisses every question. Its title stays until the presenter sets one:

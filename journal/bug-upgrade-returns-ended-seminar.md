@@ -14,3 +14,6 @@ Any other keeps rank 0: its write time would outrank an end under an upgraded pr
 **Limit.** A file of 0.4.0 does not show a timer's end if its seminar had no open question and no poll.
 
 **A regression of the title's rank**, from the same model: the title of such a file had rank 0, so any older one replaced it. It now ranks at the file's last presenter: `title_of_a_file_outranks_one_from_before_its_write`.
+
+**Open.** A file of 0.4.0 has no rank for its title, which therefore ranks at its last presenter's time. A model on real stations showed that it then outranks a release, or a correction early in an outage:
+`known_issue_title_of_a_file_of_0_4_0_outranks_a_later_release`. With rank 0, an upgraded presenter's correct title yielded to a replaced one at every station.

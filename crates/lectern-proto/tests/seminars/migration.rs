@@ -107,3 +107,22 @@ fn title_of_a_file_outranks_one_from_before_its_write() {
     network.advance_s(10);
     network.assert_title("Optics");
 }
+
+/// The file has no rank, and the time of its last presenter exceeds the rank of the clearing.
+#[test]
+#[should_panic(expected = "the cleared title has returned")]
+fn known_issue_title_of_a_file_of_0_4_0_outranks_a_later_release() {
+    let mut network = Network::start();
+    network.run_command(LECTURER, Command::SetDescription("Optics".into()));
+    network.stop_station(CAMPUS);
+    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
+    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.take_role(SUCCESSOR);
+    network.assert_title("");
+    network.start_station(CAMPUS);
+    network.ask_question(CAMPUS, "Unsent?");
+    network.advance_s(10);
+    let title = &network.hosts[SUCCESSOR].view.title;
+    assert!(&**title != "Optics", "the cleared title has returned");
+}

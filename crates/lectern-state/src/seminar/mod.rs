@@ -328,7 +328,11 @@ impl Seminar {
         match self.directives.is_ended {
             true if self.is_ended => {}
             // A presenter of release 0.4.0 does not say when it ended the seminar.
-            true if self.directives.lineage.is_none() => self.end_seminar(),
+            true if self.directives.lineage.is_none() => {
+                // This station may stop before that presenter leaves, which also raises the rank.
+                self.identity.raise_rank_above(self.polls.unix_time_s);
+                self.end_seminar();
+            }
             true => self.apply_missed_end(),
             false => self.replies.follow_presenter(announcement),
         }

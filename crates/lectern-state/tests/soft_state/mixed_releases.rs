@@ -319,3 +319,27 @@ fn old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant() {
         assert_eq!(network.views[CAMPUS].replies.len(), 1);
     }
 }
+
+#[test]
+fn lecturer_that_stopped_after_an_old_presenter_s_end_names_it_to_a_campus() {
+    let mut network = start_second_seminar();
+    (network.stations[OLD_PRESENTER].set_description(network.now, "Optics".into())).unwrap();
+    network.advance_ms(5000);
+    let id = network.views[CAMPUS].seminar.id.unwrap();
+    network.cut_index = Some(CAMPUS);
+    network.advance_ms(3000);
+    network.run_chair_command(OLD_PRESENTER, ChairCommand::SetSeminarEnded(true));
+    network.stations[2].enable_storage();
+    network.stations[2].keep_seminar(network.now);
+    let content = network.stations[2].poll_write(network.now).unwrap();
+    network.set_floor(&[], None);
+    let mut lecturer = SoftState::new("station-2".into(), network.now, 82);
+    lecturer.set_wall_clock(network.now, (network.now.as_micros() / 1_000_000) as u32);
+    (lecturer.restore_state(network.now, &content, Default::default())).unwrap();
+    (network.stations[2], network.cut_index) = (lecturer, None);
+    network.nonce += 1;
+    network.set_floor(&[2], Some(2));
+    network.advance_ms(3000);
+    assert!(!network.views[CAMPUS].seminar.is_running(id));
+    assert_eq!(&*network.views[CAMPUS].title, "");
+}
