@@ -86,6 +86,7 @@ impl FlvDemuxer {
             decoding_micros: Some(i64::from(time_ms) * 1000),
             composition_micros: read_composition_ms(track, payload) * 1000,
             is_keyframe: track == Track::Sound || payload[0] & 0x70 == 0x10,
+            starts_refresh: false,
             follows_step: false,
             needs_new_decoder: false,
             is_hidden: false,

@@ -5,6 +5,7 @@
 
 mod continuity;
 mod flv;
+mod intra_refresh;
 mod packet;
 mod pes;
 mod program_tables;

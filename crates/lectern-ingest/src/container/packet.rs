@@ -40,6 +40,8 @@ pub struct Packet {
     pub(crate) composition_micros: i64,
     /// Whether a new decoder can start here.
     pub(crate) is_keyframe: bool,
+    /// Whether an intra refresh of H.265 starts here.
+    pub(crate) starts_refresh: bool,
     /// Whether the source's timestamps stepped just before it.
     pub(crate) follows_step: bool,
     /// Whether a loss precedes it, and the pictures from here on may refer to what was lost.

@@ -199,6 +199,7 @@ impl PesAssembler {
             decoding_micros,
             composition_micros: convert_ticks(composition_ticks),
             is_keyframe: self.is_keyframe || self.entry.track == Track::Sound,
+            starts_refresh: false,
             follows_step: false,
             needs_new_decoder: false,
             is_hidden: false,

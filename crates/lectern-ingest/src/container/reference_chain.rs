@@ -2,6 +2,7 @@
 
 use lectern_picture::h264::{self, nal_type};
 
+use super::intra_refresh::RefreshDetector;
 use super::packet::Packet;
 
 const MPEG1: u8 = 0x01;
@@ -21,8 +22,9 @@ pub(super) struct ReferenceChain {
     is_whole: bool,
     /// Whether data was lost since the last picture that passed.
     is_broken: bool,
-    /// Whether decoding started without a keyframe, and the next start of a refresh is still awaited.
-    is_refreshing: bool,
+    /// The starts of a refresh that are still awaited, if decoding started without a keyframe.
+    hidden_refresh_count: u8,
+    refresh_detector: RefreshDetector,
     /// Whether the multiplexer has marked a keyframe.
     has_random_access_flags: bool,
     /// The length of H.264's `frame_num`, unless the stream may skip values.
@@ -68,11 +70,19 @@ impl ReferenceChain {
             H264 => has_header(|header| header & h264::NAL_TYPE_MASK == nal_type::SPS),
             _ => !self.has_random_access_flags,
         };
-        if packet.is_keyframe || may_start {
-            // ffmpeg awaits the end of an intra refresh in H.264, but not in H.265.
-            self.is_refreshing = stream_type == H265 && !packet.is_keyframe && !self.is_whole;
+        packet.starts_refresh = stream_type == H265
+            && self.refresh_detector.detect_refresh(&packet.payload)
+            && !packet.is_keyframe;
+        // ffmpeg awaits the end of an intra refresh in H.264, but not in H.265.
+        if packet.is_keyframe {
+            self.hidden_refresh_count = 0;
+        } else if stream_type == H265 && !self.is_whole {
+            self.hidden_refresh_count = 2;
         }
-        packet.is_hidden = self.is_refreshing;
+        if packet.starts_refresh {
+            self.hidden_refresh_count = self.hidden_refresh_count.saturating_sub(1);
+        }
+        packet.is_hidden = self.hidden_refresh_count > 0;
         self.is_whole |= packet.is_keyframe || may_start;
         if !self.is_whole {
             return None;

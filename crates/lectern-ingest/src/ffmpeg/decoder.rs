@@ -69,6 +69,8 @@ struct Progress {
     frame_count: AtomicU64,
     /// Whether the consumer has a frame, and so holds the process up.
     is_delivering: AtomicBool,
+    /// The intra refreshes that have started in the input.
+    refresh_count: AtomicU64,
 }
 
 pub(crate) struct Decoder {
@@ -106,9 +108,12 @@ impl Decoder {
             enlarge_pipe(&media);
         }
         let (lines, (format_sender, formats)) = (process.take_log(), mpsc::channel());
+        let progress = Arc::<Progress>::default();
+        let log_progress = progress.clone();
         let log_thread = spawn_thread("log", move || {
             let mut log = LogParser::default();
             for line in lines {
+                log.refresh_count = log_progress.refresh_count.load(Ordering::Relaxed);
                 let picture_format = log.parse_line(&line);
                 if log.has_alpha && format.alpha == AlphaHandling::Stop {
                     // The frame reader ends without a format, and ffmpeg when its pipes close.
@@ -121,7 +126,6 @@ impl Decoder {
             log
         })?;
         let mut reader = FrameReader::new(kind.into(), index, media, formats);
-        let progress = Arc::<Progress>::default();
         let thread_progress = progress.clone();
         let frame_thread = spawn_thread("frames", move || {
             while let Some(frame) = reader.read_frame() {
@@ -166,6 +170,11 @@ impl Decoder {
             }
         }
         Ok(())
+    }
+
+    /// Records that the packet which was just written starts an intra refresh.
+    pub fn record_refresh(&self) {
+        self.progress.refresh_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns an error if the process must be replaced or the ingest is stopped.

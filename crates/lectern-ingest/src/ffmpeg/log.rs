@@ -16,8 +16,9 @@ const DAMAGE_MESSAGES: [&str; 3] = [
 ];
 /// What the H.265 decoder logs if a reference is missing, which is expected before its first keyframe.
 const MISSING_REFERENCE_MESSAGE: &str = "Could not find ref with POC";
-/// x265's default keyframe interval. A stream without a keyframe by then is taken to use intra refresh.
-const MAX_UNREFERENCED_PICTURE_COUNT: u32 = 250;
+/// Without a keyframe, a missing reference withholds the pictures of one whole intra refresh, and at
+/// least this many, because x265 needs several refreshes.
+const MIN_WITHHELD_PICTURE_COUNT: u32 = 250;
 /// The starts of the names of ffmpeg's pixel formats that may be transparent.
 const ALPHA_FORMATS: [&str; 9] = [
     "yuva", "ayuv", "gbrap", "ya", "rgba", "bgra", "argb", "abgr", "pal8",
@@ -47,6 +48,9 @@ pub struct LogParser {
     /// Whether a reference has been missing since the last picture, and how many more pictures that withholds.
     lacks_reference: bool,
     withheld_picture_count: u32,
+    /// The intra refreshes that have started in the process's input, and how many end the withholding.
+    pub(crate) refresh_count: u64,
+    required_refresh_count: u64,
     pub(crate) has_alpha: bool,
     has_picture_stream: bool,
     /// The decoder for the last listed stream, if that is the first picture stream and is VP8 or VP9.
@@ -89,11 +93,13 @@ impl LogParser {
                 let starts_chain = is_keyframe || picture_type == "I" && !self.has_keyframes;
                 self.is_chain_damaged &= !starts_chain;
                 self.is_chain_damaged |= std::mem::take(&mut self.has_new_damage);
-                self.withheld_picture_count = match std::mem::take(&mut self.lacks_reference) {
-                    true => MAX_UNREFERENCED_PICTURE_COUNT,
-                    false if is_keyframe => 0,
-                    false => self.withheld_picture_count.saturating_sub(1),
-                };
+                self.withheld_picture_count = self.withheld_picture_count.saturating_sub(1);
+                if std::mem::take(&mut self.lacks_reference) {
+                    self.withheld_picture_count = MIN_WITHHELD_PICTURE_COUNT;
+                    self.required_refresh_count = self.refresh_count + 2;
+                } else if is_keyframe {
+                    (self.withheld_picture_count, self.required_refresh_count) = (0, 0);
+                }
             }
             self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
         }
@@ -138,7 +144,9 @@ impl LogParser {
             size,
             is_interlaced: find_field(line, " i:")? != "P",
             matrix: self.matrix,
-            is_damaged: self.is_chain_damaged || self.withheld_picture_count > 0,
+            is_damaged: self.is_chain_damaged
+                || self.withheld_picture_count > 0
+                || self.refresh_count < self.required_refresh_count,
         };
         let fits = size.get_fit_factor(PictureSize::FULL_HD) >= 1.0;
         (fits && size == size.to_encodable()).then_some(format)
@@ -155,16 +163,19 @@ mod tests {
 
     #[test]
     fn missing_reference_does_not_freeze_a_stream_that_has_no_further_keyframe() {
-        let mut log = LogParser::default();
-        log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:1 type:I ");
-        log.parse_line("[hevc @ 0x1] [error] Could not find ref with POC 3");
         let marker = &*SCALED_PICTURE_MARKER;
         let line = format!("[showinfo @ 0x1] [info] n: 0 sar:{marker} s:64x48 i:P");
-        let first_index = (0..1000).find(|_| {
-            log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:0 type:P ");
-            !log.parse_line(&line).unwrap().is_damaged
-        });
-        assert_eq!(first_index, Some(MAX_UNREFERENCED_PICTURE_COUNT));
+        for (refresh_period, expected) in [(25, Some(250)), (300, Some(600)), (1000, None)] {
+            let mut log = LogParser::default();
+            log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:1 type:I ");
+            log.parse_line("[hevc @ 0x1] [error] Could not find ref with POC 3");
+            let first_index = (0..1000).find(|index| {
+                log.refresh_count = index / refresh_period;
+                log.parse_line("[source @ 0x1] [info] n: 0 i:P iskey:0 type:P ");
+                !log.parse_line(&line).unwrap().is_damaged
+            });
+            assert_eq!(first_index, expected);
+        }
     }
 
     #[test]

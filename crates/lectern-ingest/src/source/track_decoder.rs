@@ -56,7 +56,11 @@ impl Session {
                 .get_or_init(|| time - FIRST_TIMESTAMP_MICROS)
         };
         let bytes = write_packet(packet, packet.decoding_micros.map_or(0, get_origin));
-        self.decoder.write_packet(shared, &bytes)
+        self.decoder.write_packet(shared, &bytes)?;
+        if packet.starts_refresh {
+            self.decoder.record_refresh();
+        }
+        Ok(())
     }
 
     fn get_failure_hint(&self) -> Option<String> {

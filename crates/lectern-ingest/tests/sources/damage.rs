@@ -246,10 +246,8 @@ fn h265_picture_that_refers_to_a_picture_of_16_lost_packets_is_withheld() {
     assert_eq!(recorder.list_levels().len(), 2);
 }
 
-/// After 250 pictures without a keyframe, the stream is taken to use intra refresh.
 #[test]
-#[should_panic(expected = "a picture without its reference was delivered")]
-fn known_issue_h265_picture_over_250_after_a_lost_one_is_delivered() {
+fn h265_picture_over_250_after_a_lost_one_is_withheld() {
     let (_ingest, recorder, sender) = start_udp_screen();
     let source = describe_gray_source(60, "if(eq(N,0),60,if(lt(N,400),100,180))");
     let mut pictures = split_pictures(&encode_bytes(&format!(
@@ -273,6 +271,42 @@ fn known_issue_h265_picture_over_250_after_a_lost_one_is_delivered() {
         recorder.list_levels().iter().all(is_expected),
         "a picture without its reference was delivered"
     );
+}
+
+#[test]
+fn h265_with_intra_refresh_resumes_after_a_loss_that_only_the_decoder_notices() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let mut pictures = split_pictures(&encode_bytes(&format!(
+        "{} -frames:v 300 -c:v libx265 -preset ultrafast -tune zerolatency \
+         -x265-params log-level=0:keyint=10:intra-refresh=1:scenecut=0:pools=none -f mpegts",
+        describe_gray_source(60, "if(eq(N,0),60,200)")
+    )));
+    remove_picture(&mut pictures, 1);
+    sender.send_bytes(&pictures[0]);
+    recorder.wait_for_level(60);
+    for picture in &pictures[1..] {
+        sender.send_bytes(picture);
+        std::thread::sleep(Duration::from_secs(1) / 60);
+    }
+    recorder.wait_for_level(200);
+}
+
+#[test]
+fn h265_with_parameter_sets_in_every_picture_waits_for_a_keyframe_after_a_loss() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let mut pictures = split_pictures(&encode_bytes(&format!(
+        "{} -frames:v 25 -c:v libx265 -preset ultrafast -tune zerolatency -flags +global_header \
+         -x265-params log-level=0:keyint=20:scenecut=0:pools=none -bsf:v dump_extra=freq=all -f mpegts",
+        describe_gray_source(25, "if(eq(N,0),60,if(lt(N,20),100,180))")
+    )));
+    sender.send_bytes(&pictures[0]);
+    recorder.wait_for_level(60);
+    pictures.drain(..2);
+    sender.send_bytes(&pictures.concat());
+    recorder.wait_for_level(180);
+    let levels = recorder.list_levels();
+    let is_expected = |level: &u8| level.abs_diff(60) <= 2 || level.abs_diff(180) <= 2;
+    assert!(levels.iter().all(is_expected), "{levels:?}");
 }
 
 /// The continuity counter does not show the loss of 16 packets, and H.265 has no check of its own.

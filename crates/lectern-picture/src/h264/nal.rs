@@ -70,16 +70,18 @@ pub fn read_frame_number(slice: &[u8], bit_count: u32) -> Option<u32> {
 
 /// Returns whether the access unit `data` has a recovery point SEI message.
 pub fn has_recovery_point(data: &[u8]) -> bool {
-    let mut buffer = Vec::new();
     split_nal_units(data)
         .take_while(|nal_unit| !is_slice(nal_unit))
         .filter(|nal_unit| get_nal_type(nal_unit) == nal_type::SEI)
-        .any(|nal_unit| {
-            let payload = ByteReader::skipping_h264_header(nal_unit);
-            let mut reader = SeiReader::from_rbsp_bytes(payload, &mut buffer);
-            std::iter::from_fn(|| Some(reader.next().ok()??.payload_type))
-                .any(|payload_type| payload_type == HeaderType::RecoveryPoint)
-        })
+        .any(|nal_unit| has_recovery_point_message(&nal_unit[1..]))
+}
+
+/// The same for the `payload` after the header of an SEI NAL unit. H.265 has the same syntax.
+pub fn has_recovery_point_message(payload: &[u8]) -> bool {
+    let mut buffer = Vec::new();
+    let mut reader = SeiReader::from_rbsp_bytes(ByteReader::without_skip(payload), &mut buffer);
+    std::iter::from_fn(|| Some(reader.next().ok()??.payload_type))
+        .any(|payload_type| payload_type == HeaderType::RecoveryPoint)
 }
 
 /// Returns the profile, the constraint flags and the level of the first SPS in `keyframe`.
