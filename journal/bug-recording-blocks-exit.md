@@ -18,7 +18,10 @@ Another tester lost a whole turn that began in the first of two stalls. Its firs
 (`turn_that_waited_in_a_stall_is_written_before_the_next_batch_is_taken`).
 A stall that ended in an error during the exit dropped the backlog with status 0, because only a timeout started the second writer. A disk that was stalled at the signal and still fails at the end now does too
 (`frames_are_rescued_if_a_stall_ends_in_a_failure_during_the_exit`).
-A stall that fails just before the signal, or is under 3 s old at it, still loses its frames with status 0. The queue has forgotten the frames that the writer keeps for another attempt, and no fix was attempted
-(`known_issue_frames_of_a_disk_that_fails_around_the_exit_are_not_rescued`).
+
+A model that read that fix saw that a stall which failed just before the signal, or was under 3 s old at it, still lost its frames with status 0. The queue forgot each batch when the writer took the next one, stored or not, and the exit guessed from the age of the backlog.
+The writer now tells the queue the time of its oldest frame that is not on the disk, and the queue keeps everything from then on, up to a full queue's count. Any frame that the disk has refused since it last worked starts the second writer, which also gets the frames of the operation that stalled
+(`frames_of_a_disk_that_fails_around_the_exit_are_rescued`, `frames_of_a_disk_that_failed_before_the_exit_reach_it_at_the_next_start`). That costs up to about 60 MB of memory while a disk fails.
+Status 2 for every rescue was rejected: release 0.4.0 exits with 0 on a full disk, and if the state directory has the last 3 s that were refused, the exit has lost nothing.
 
 **Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`, `frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk`, and `known_issue_reboot_loses_the_frames_that_no_disk_took`, which is expected to fail.

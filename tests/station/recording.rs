@@ -456,6 +456,27 @@ fn frames_are_rescued_if_a_stall_ends_in_a_failure_during_the_exit() {
 }
 
 #[test]
+fn frames_of_a_disk_that_failed_before_the_exit_reach_it_at_the_next_start() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = "--record recordings --state-directory state";
+    let mut recorder = network.start_station(1, options);
+    fs::remove_dir_all(network.get_path("recordings")).unwrap();
+    fs::write(network.get_path("recordings"), "not a directory").unwrap();
+    sender.acquire_floor();
+    let played_count = wait_until("the disk has refused 5 s of sound", TIMEOUT, || {
+        (read_metric(&recorder, "recording_dropped_frames_total") > 500.0)
+            .then(|| recorder.get_state().audio_loss.played_frame_count)
+    });
+    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
+    drop(sender);
+
+    fs::remove_file(network.get_path("recordings")).unwrap();
+    network.start_station(1, options).wait_for_log("copied");
+    assert!(count_audio_frames(&network, "recordings") >= played_count as usize);
+}
+
+#[test]
 fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
     assert_backlog_outlasts_exit("state", false);
 }

@@ -35,5 +35,6 @@ pub use reader::{
     FileContents, FileSummary, ShownTitle, StoredFrame, is_unfinished, read_contents, read_summary,
 };
 pub use recorder::{RecordError, Recorder};
+pub use recording::MIN_BACKLOG_DURATION;
 pub use skip_frame::is_skip_frame;
 pub use status::RecordingStatus;

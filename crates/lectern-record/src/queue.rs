@@ -1,5 +1,6 @@
 //! The messages that wait for the disk.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -93,12 +94,25 @@ impl State {
     }
 }
 
-/// The messages that the writer has taken last, which may not be on the disk until it takes more.
+/// The messages that the writer has taken, from the oldest frame that is not on the disk.
 #[derive(Clone, Default)]
 pub(crate) struct Batch {
     /// What precedes `messages`.
     pub context: StreamContext,
-    pub messages: Vec<Message>,
+    pub messages: VecDeque<Message>,
+}
+
+impl Batch {
+    /// Moves into `context` the messages before `start_time`, or with `None` all, and those beyond a full queue's count.
+    fn discard_messages(&mut self, start_time: Option<LocalTime>) {
+        let is_stored =
+            |message: &&Message| start_time.is_none_or(|time| message.output_time < time);
+        let stored_count = self.messages.iter().take_while(is_stored).count();
+        let excess_count = (self.messages.len()).saturating_sub(CAPACITY + OVERFLOW_CAPACITY);
+        for message in self.messages.drain(..stored_count.max(excess_count)) {
+            self.context.handle_payload(&message.payload);
+        }
+    }
 }
 
 /// No lock is ever held during a disk operation.
@@ -149,21 +163,26 @@ impl Queue {
         self.changes.notify_one();
     }
 
+    pub(crate) fn is_closed(&self) -> bool {
+        self.lock_state().is_closed
+    }
+
     /// Waits up to `timeout` for messages. Returns `None` once the queue is closed and empty.
-    pub(crate) fn take_messages(&self, timeout: Duration) -> Option<Vec<Message>> {
+    ///
+    /// The earlier messages from the output time `unstored_start_time` on stay in the backlog.
+    pub(crate) fn take_messages(
+        &self,
+        timeout: Duration,
+        unstored_start_time: Option<LocalTime>,
+    ) -> Option<Vec<Message>> {
         let is_idle = |state: &mut State| state.messages.is_empty() && !state.is_closed;
         let result = (self.changes).wait_timeout_while(self.lock_state(), timeout, is_idle);
         let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
         let (messages, is_closed) = (state.take_messages(), state.is_closed);
         let batch = &mut *self.lock_last_batch();
         drop(state);
-        // During the exit a write that fails is not retried for long, so its messages are kept.
-        if !is_closed {
-            for message in batch.messages.drain(..) {
-                batch.context.handle_payload(&message.payload);
-            }
-        }
-        batch.messages.extend_from_slice(&messages);
+        batch.discard_messages(unstored_start_time);
+        batch.messages.extend(messages.iter().cloned());
         (!messages.is_empty() || !is_closed).then_some(messages)
     }
 
@@ -172,7 +191,7 @@ impl Queue {
         self.lock_last_batch().context.wall_clock = wall_clock;
     }
 
-    /// Takes the waiting messages away from a writer that does not return, after those that it took last.
+    /// Takes the waiting messages away from a writer that has stalled or failed, after those that it has not stored.
     pub(crate) fn take_backlog(&self) -> Batch {
         let mut state = self.lock_state();
         let mut batch = std::mem::take(&mut *self.lock_last_batch());
@@ -197,7 +216,7 @@ mod tests {
     fn backlog_includes_what_the_writer_took_last() {
         let queue = Queue::default();
         for micros in 0..3 {
-            queue.take_messages(Duration::ZERO);
+            queue.take_messages(Duration::ZERO, None);
             queue.push_message(Message {
                 output_time: LocalTime::from_micros(micros),
                 enqueue_time: Instant::now(),
@@ -207,6 +226,25 @@ mod tests {
         let messages = queue.take_backlog().messages.into_iter();
         let times = messages.map(|message| message.output_time.as_micros());
         assert_eq!(Vec::from_iter(times), [1, 2]);
+    }
+
+    #[test]
+    fn backlog_of_a_failing_disk_is_bounded_and_ends_with_the_newest_message() {
+        let (queue, message_count) = (Queue::default(), 3 * CAPACITY as i64);
+        for micros in 1..=message_count {
+            queue.push_message(Message {
+                output_time: LocalTime::from_micros(micros),
+                enqueue_time: Instant::now(),
+                payload: Payload::Views(Arc::default()),
+            });
+            queue.take_messages(Duration::ZERO, Some(LocalTime::default()));
+        }
+        let messages = queue.take_backlog().messages;
+        assert_eq!(messages.len(), CAPACITY + OVERFLOW_CAPACITY + 1);
+        assert_eq!(
+            messages.back().unwrap().output_time.as_micros(),
+            message_count
+        );
     }
 
     #[test]
@@ -252,7 +290,7 @@ mod tests {
             );
             push_payload(Payload::Views(Arc::default()));
         }
-        let messages = queue.take_messages(Duration::ZERO).unwrap();
+        let messages = queue.take_messages(Duration::ZERO, None).unwrap();
         let frames = messages[CAPACITY..]
             .iter()
             .map(|message| message.payload.get_frame());

@@ -11,7 +11,6 @@ use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, OutputFrame, SlotS
 
 use crate::directory::is_invalid_path;
 use crate::queue::{Batch, Message, Payload, Queue};
-use crate::recording::MIN_BACKLOG_DURATION;
 use crate::status::{RecordingStatus, SharedStatus};
 use crate::writer::Writer;
 
@@ -147,31 +146,34 @@ impl Recorder {
         self.status.get_snapshot()
     }
 
-    /// Writes the remaining frames and closes the files. Fails if the disk makes no progress, or its stall ends in a failure.
+    /// Writes the remaining frames and closes the files. Fails if the disk makes no progress,
+    /// or has refused frames since it last worked.
     pub fn finish_recording(&mut self) -> io::Result<()> {
         self.queue.close_queue();
         let Some(receiver) = self.probe_receiver.take() else {
             return Ok(());
         };
-        let is_stalled = self.get_status().backlog > MIN_BACKLOG_DURATION;
         wait_for_writer(&receiver, &self.status, EXIT_STALL_TIMEOUT)?;
-        let error =
-            (self.get_status().error).filter(|_| is_stalled && self.status.has_ended_in_failure());
-        error.map_or(Ok(()), |message| Err(io::Error::other(message)))
+        (self.status.get_exit_error()).map_or(Ok(()), |message| Err(io::Error::other(message)))
     }
 
-    /// After [`Self::finish_recording`] has failed, writes the frames that still wait to another directory.
+    /// After [`Self::finish_recording`] has failed, writes the frames that the disk has not taken to another directory, and
+    /// returns the time that they span.
     ///
     /// `find_directory` may wait for its disk. Fails if that disk fails or makes no progress,
     /// and can then be called with another directory.
     pub fn rescue_backlog(
         &mut self,
         find_directory: impl FnOnce() -> io::Result<PathBuf> + Send + 'static,
-    ) -> io::Result<()> {
+    ) -> io::Result<Duration> {
         let backlog = (self
             .backlog
             .get_or_insert_with(|| self.queue.take_backlog()))
         .clone();
+        let span = (backlog.messages.back().zip(backlog.messages.front()))
+            .map_or(Duration::ZERO, |(last, first)| {
+                last.output_time - first.output_time
+            });
         let ((sender, receiver), status) = (sync_channel::<()>(0), SharedStatus::default());
         let writer_status = status.clone();
         let write_backlog = move || {
@@ -183,7 +185,7 @@ impl Recorder {
         let thread = builder.spawn::<_, io::Result<()>>(write_backlog)?;
         wait_for_writer(&receiver, &status, RESCUE_STALL_TIMEOUT)?;
         (thread.join()).map_err(|_| io::Error::other("the recorder failed"))??;
-        (status.get_snapshot().error).map_or(Ok(()), |message| Err(io::Error::other(message)))
+        (status.get_exit_error()).map_or(Ok(span), |message| Err(io::Error::other(message)))
     }
 
     fn enqueue_message(&self, now: LocalTime, payload: Payload) {

@@ -30,7 +30,7 @@ pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Frames that span more than this have waited in a stall. A stall can end with an error, as when
 /// the disk is detached, so they are kept for further attempts.
-pub(crate) const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
+pub const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
 const MAX_BACKLOG_RETRY_COUNT: u32 = 4;
 
 /// The recording of one grant.
@@ -184,6 +184,11 @@ impl Recording {
             && self.reorder_queue.iter_frames().next().is_none()
     }
 
+    /// Returns the output time of the oldest frame that waits for a repair.
+    pub(crate) fn find_waiting_start_time(&self) -> Option<LocalTime> {
+        self.reorder_queue.find_oldest_output_time()
+    }
+
     pub(crate) fn get_pending_frame_count(&self) -> usize {
         self.pending_frames.len()
     }
@@ -191,6 +196,13 @@ impl Recording {
     /// Returns the number of frames that could not be recorded since the last call, and the cause.
     pub(crate) fn take_refusal(&mut self) -> Option<(usize, String)> {
         self.refusal.take()
+    }
+
+    /// Prepares for writing the frames that wait for a repair, if a new file would lack the track of one.
+    pub(crate) fn release_new_sources(&mut self) {
+        if self.open_file.is_none() && self.is_new_source_waiting() {
+            self.release_frames(None);
+        }
     }
 
     /// Writes the queued frames and events, and returns the number of bytes written.
@@ -202,9 +214,6 @@ impl Recording {
         directory: &Path,
         wall_clock: &WallClock,
     ) -> io::Result<u64> {
-        if self.open_file.is_none() && self.is_new_source_waiting() {
-            self.release_frames(None);
-        }
         let backlog =
             (self.retry_count < MAX_BACKLOG_RETRY_COUNT && self.has_backlog()).then(|| {
                 (

@@ -53,6 +53,10 @@ impl ReorderQueue {
         self.entries.pop_front()
     }
 
+    pub(crate) fn find_oldest_output_time(&self) -> Option<LocalTime> {
+        self.entries.iter().map(|(time, _)| *time).min()
+    }
+
     pub(crate) fn iter_frames(&self) -> impl Iterator<Item = &OutputFrame> {
         self.entries.iter().map(|(_, frame)| frame)
     }

@@ -23,8 +23,8 @@ struct State {
     status: RecordingStatus,
     backlog_start_time: Option<Instant>,
     operation_count: u64,
-    /// Whether the writer has ended while its disk was failing.
-    has_ended_in_failure: bool,
+    /// The error of the disk, if the writer has ended with frames that it did not take.
+    exit_error: Option<String>,
 }
 
 /// The lock is never held during a disk operation.
@@ -68,12 +68,12 @@ impl SharedStatus {
         state.backlog_start_time = Some(backlog_start_time);
     }
 
-    pub(crate) fn record_end(&self, is_disk_failing: bool) {
-        self.lock_state().has_ended_in_failure = is_disk_failing;
+    pub(crate) fn set_exit_error(&self, error: Option<String>) {
+        self.lock_state().exit_error = error;
     }
 
-    pub(crate) fn has_ended_in_failure(&self) -> bool {
-        self.lock_state().has_ended_in_failure
+    pub(crate) fn get_exit_error(&self) -> Option<String> {
+        self.lock_state().exit_error.clone()
     }
 
     pub(crate) fn set_backlog_start_time(&self, time: Option<Instant>) {

@@ -28,6 +28,8 @@ struct ScheduledRecording {
     write_time: Instant,
     /// The enqueue time of the oldest frame that is not on the disk.
     backlog_start_time: Option<Instant>,
+    /// The output time of the oldest frame that `recording` holds, also after a write that left it there.
+    held_start_time: Option<LocalTime>,
 }
 
 pub(crate) struct Writer {
@@ -37,6 +39,8 @@ pub(crate) struct Writer {
     recordings: Vec<ScheduledRecording>,
     /// Present while the latest disk operation has failed.
     probe_time: Option<Instant>,
+    /// The output time of the oldest frame that the disk has refused since it last worked, and its error.
+    write_failure: Option<(LocalTime, String)>,
     /// The output time and the enqueue time of the newest message.
     clock_sample: (LocalTime, Instant),
     wall_clock: WallClock,
@@ -54,6 +58,7 @@ impl Writer {
             status,
             recordings: Default::default(),
             probe_time: None,
+            write_failure: None,
             clock_sample: (LocalTime::default(), Instant::now()),
             wall_clock: WallClock::default(),
             views: None,
@@ -66,7 +71,7 @@ impl Writer {
     pub(crate) fn check_directory(&mut self) -> io::Result<()> {
         self.start_disk_operation();
         self.probe_time = None;
-        probe_directory(&self.directory).inspect_err(|error| self.report_failure(0, error))
+        probe_directory(&self.directory).inspect_err(|error| _ = self.report_failure(0, error))
     }
 
     /// Runs until the queue is closed, and then writes the remaining frames.
@@ -74,7 +79,9 @@ impl Writer {
         loop {
             self.status
                 .set_backlog_start_time(self.get_backlog_start_time());
-            let Some(messages) = queue.take_messages(self.compute_timeout()) else {
+            let Some(messages) =
+                queue.take_messages(self.compute_timeout(), self.find_unstored_start_time())
+            else {
                 break;
             };
             // The whole backlog goes into one write, so a slow disk gets fewer and larger writes.
@@ -92,6 +99,10 @@ impl Writer {
             if self.probe_time.is_some_and(|time| time <= Instant::now()) {
                 _ = self.check_directory();
             }
+            // A running station reports the dropped frames as a problem. An exiting one rescues them.
+            if self.probe_time.is_none() && !queue.is_closed() {
+                self.write_failure = None;
+            }
         }
         self.end_files();
     }
@@ -102,7 +113,7 @@ impl Writer {
             output_time,
             enqueue_time,
             ..
-        }) = messages.first()
+        }) = messages.front()
         else {
             return;
         };
@@ -133,7 +144,8 @@ impl Writer {
         for index in 0..self.recordings.len() {
             self.end_file(index);
         }
-        self.status.record_end(self.probe_time.is_some());
+        let error = self.write_failure.take().map(|(_, message)| message);
+        self.status.set_exit_error(error);
     }
 
     /// Forgets each turn that has a successor in its slot, once all of it is on the disk.
@@ -261,6 +273,13 @@ impl Writer {
         entries.filter_map(|entry| entry.backlog_start_time).min()
     }
 
+    /// Returns the output time of the oldest frame that an exit would have to rescue.
+    fn find_unstored_start_time(&self) -> Option<LocalTime> {
+        let held_times = (self.recordings.iter()).filter_map(|entry| entry.held_start_time);
+        let refused_time = self.write_failure.as_ref().map(|(time, _)| *time);
+        held_times.chain(refused_time).min()
+    }
+
     /// Publishes the backlog before an operation that may block. Later frames wait in the queue.
     fn start_disk_operation(&self) {
         let start_time = self.get_backlog_start_time().unwrap_or_else(Instant::now);
@@ -340,6 +359,7 @@ impl Writer {
         self.update_wall_clock(output_time, enqueue_time.elapsed(), Some(grant.nonce));
         let entry = self.select_recording(grant, speaker_name, first_write_delay);
         entry.backlog_start_time.get_or_insert(enqueue_time);
+        entry.held_start_time.get_or_insert(output_time);
         &mut entry.recording
     }
 
@@ -369,6 +389,7 @@ impl Writer {
             // After a stall the write is due at once, before the queue forgets these frames.
             write_time: self.clock_sample.1 + first_write_delay,
             backlog_start_time: None,
+            held_start_time: None,
         });
         self.recordings.last_mut().expect("an entry was added")
     }
@@ -396,10 +417,16 @@ impl Writer {
         entry.backlog_start_time = None;
         let recording = &mut entry.recording;
         recording.repeat_confirmed_screen(now - repetition_delay);
+        recording.release_new_sources();
         let frame_count = recording.get_pending_frame_count();
         let result = recording.write_pending_frames(&self.directory, &self.wall_clock);
         if let Some((frame_count, message)) = recording.take_refusal() {
             self.status.record_failure(frame_count, Some(message));
+        }
+        let (kept_count, held_start_time) =
+            (recording.get_pending_frame_count(), entry.held_start_time);
+        if kept_count == 0 {
+            entry.held_start_time = recording.find_waiting_start_time();
         }
         match result {
             Ok(0) => {}
@@ -408,21 +435,29 @@ impl Writer {
                 self.probe_time = None;
             }
             Err(error) => {
-                let kept_count = self.recordings[index].recording.get_pending_frame_count();
-                self.report_failure(frame_count.saturating_sub(kept_count), &error)
+                let dropped_count = frame_count.saturating_sub(kept_count);
+                let message = self.report_failure(dropped_count, &error);
+                if dropped_count > 0 {
+                    // The repetitions of a static screen have no output time.
+                    let time = held_start_time.unwrap_or(self.clock_sample.0);
+                    let (start_time, _) = self.write_failure.get_or_insert((time, message));
+                    *start_time = time.min(*start_time);
+                }
             }
         }
     }
 
-    fn report_failure(&mut self, dropped_frame_count: usize, error: &io::Error) {
+    /// Returns the message that it reports.
+    fn report_failure(&mut self, dropped_frame_count: usize, error: &io::Error) -> String {
         let message = format!("cannot write a recording in {:?}: {error}", self.directory);
         // The station reports the status, except for the last writes before it exits.
         if dropped_frame_count > 0 && self.status.get_snapshot().error.as_ref() != Some(&message) {
             tracing::error!("{message}");
         }
         self.status
-            .record_failure(dropped_frame_count, Some(message));
+            .record_failure(dropped_frame_count, Some(message.clone()));
         self.probe_time = Some(Instant::now() + PROBE_INTERVAL);
+        message
     }
 }
 

@@ -40,6 +40,22 @@ fn read_end(path: &Path) -> Option<(SystemTime, Option<u64>)> {
     Some((start_time + duration, header.turn_id))
 }
 
+/// Returns the newest [`RECENT_FILE_COUNT`] elements of [`list_files`], newest first.
+fn list_recent_files(directory: &Path) -> impl Iterator<Item = (SystemTime, PathBuf)> {
+    list_files(directory)
+        .into_iter()
+        .rev()
+        .take(RECENT_FILE_COUNT)
+}
+
+/// Returns the path and the end of the newest recent recording of `turn_id`.
+fn find_newest_turn_file(directory: &Path, turn_id: u64) -> Option<(PathBuf, SystemTime)> {
+    list_recent_files(directory).find_map(|(_, path)| {
+        let (end_time, id) = read_end(&path)?;
+        (id == Some(turn_id)).then_some((path, end_time))
+    })
+}
+
 /// Returns the end of an earlier recording of `turn_id`, if `time` is over [`MAX_OVERLAP`] before it.
 ///
 /// A much later `time` may be right, because a speaker can stay on air for days.
@@ -48,23 +64,13 @@ pub(crate) fn find_distant_turn_end(
     turn_id: u64,
     time: SystemTime,
 ) -> Option<SystemTime> {
-    let files = list_files(directory)
-        .into_iter()
-        .rev()
-        .take(RECENT_FILE_COUNT);
-    let (end_time, _) =
-        (files.filter_map(|(_, path)| read_end(&path))).find(|(_, id)| *id == Some(turn_id))?;
+    let (_, end_time) = find_newest_turn_file(directory, turn_id)?;
     (time + MAX_OVERLAP < end_time).then_some(end_time)
 }
 
 /// Returns the clock ID of the newest recording of `turn_id`.
 pub(crate) fn find_clock_id(directory: &Path, turn_id: u64) -> Option<u32> {
-    let mut files = list_files(directory)
-        .into_iter()
-        .rev()
-        .take(RECENT_FILE_COUNT);
-    let (_, path) =
-        files.find(|(_, path)| read_end(path).is_some_and(|(_, id)| id == Some(turn_id)))?;
+    let (path, _) = find_newest_turn_file(directory, turn_id)?;
     // The summary of a file that a kill has left without an index would read all of it.
     let (mut source, mut bytes) = (
         File::open(path).ok()?.take(MAX_FIRST_WRITE_BYTES),
@@ -84,11 +90,7 @@ pub(crate) fn find_distant_seminar_end(
     id: SeminarId,
     time: SystemTime,
 ) -> Option<SystemTime> {
-    let files = list_files(directory)
-        .into_iter()
-        .rev()
-        .take(RECENT_FILE_COUNT);
-    let summary = files
+    let summary = list_recent_files(directory)
         .filter(|(name_time, path)| time + MAX_OVERLAP < *name_time && path.is_file())
         .filter_map(|(_, path)| read_summary(&path).ok())
         .find(|summary| summary.seminar_ids.contains(&id))?;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lectern_record::Recorder;
+use lectern_record::{Recorder, RecordingStatus};
 use tempfile::TempDir;
 
 use crate::{decode_frames, encode_talk, list_files, record_frames, wait_until};
@@ -54,20 +54,30 @@ fn replacement_of_a_closed_file_is_not_overwritten() {
     assert_eq!(decode_frames(&paths[1], "a").len(), 200);
 }
 
-/// Only a disk that is stalled for over 3 s at the exit starts the rescue.
+/// The frames of 5 s count as the backlog of a stall, which the writer offers to the disk again.
 #[test]
-#[should_panic(expected = "the exit drops the frames without an error")]
-fn known_issue_frames_of_a_disk_that_fails_around_the_exit_are_not_rescued() {
-    let root = tempfile::tempdir().unwrap();
-    let (directory, frames) = (root.path().join("recordings"), encode_talk(0, 5));
-    let mut recorder = Recorder::start(&directory).unwrap();
-    fs::remove_dir_all(&directory).unwrap();
-    fs::write(&directory, "not a directory").unwrap();
-    record_frames(&recorder, "Namur", &frames);
-    let result = recorder.finish_recording();
-    assert!(recorder.get_status().dropped_frame_count > 0);
-    assert!(
-        result.is_err(),
-        "the exit drops the frames without an error"
-    );
+fn frames_of_a_disk_that_fails_around_the_exit_are_rescued() {
+    let cases: [fn(RecordingStatus) -> bool; 3] = [
+        |_| true,
+        |status| status.failure_count > 0,
+        |status| status.dropped_frame_count > 0,
+    ];
+    for (duration_s, is_exit_due) in [1, 5].into_iter().flat_map(|s| cases.map(|case| (s, case))) {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, rescue_path] = ["recordings", "rescued"].map(|name| root.path().join(name));
+        let frames = encode_talk(duration_s, duration_s);
+        let mut recorder = Recorder::start(&directory).unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        fs::write(&directory, "not a directory").unwrap();
+        record_frames(&recorder, "Namur", &frames);
+        wait_until(|| is_exit_due(recorder.get_status()));
+        assert!(
+            recorder.finish_recording().is_err(),
+            "the exit drops the frames without an error"
+        );
+        let path = rescue_path.clone();
+        recorder.rescue_backlog(|| Ok(path)).unwrap();
+        let rescued_frames = decode_frames(&list_files(&rescue_path)[0], "a");
+        assert_eq!(rescued_frames.len(), frames.len());
+    }
 }

@@ -1,4 +1,4 @@
-//! Keeps the frames that a stalled recording disk did not take at the exit in the state directory,
+//! Keeps the frames that a stalled or failing recording disk did not take at the exit in the state directory,
 //! or else in shared memory.
 
 use std::fs::{self, DirBuilder, File};
@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use lectern_record::Recorder;
+use lectern_record::{MIN_BACKLOG_DURATION, Recorder};
 use nix::unistd::geteuid;
 use ring::digest::{SHA256, digest};
 
@@ -23,7 +23,8 @@ const DIRECTORY_NAME: &str = "rescued-recordings";
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Writes the remaining frames. Fails unless the recording directory has taken them.
+/// Writes the remaining frames. Fails unless the recording directory has taken them, or has refused only
+/// those of the last [`MIN_BACKLOG_DURATION`] and the state directory has them.
 pub(crate) fn finish_recording(recorder: &mut Recorder, state: &StateDirectory) -> Result<()> {
     let Err(error) = recorder.finish_recording() else {
         return Ok(());
@@ -34,7 +35,13 @@ pub(crate) fn finish_recording(recorder: &mut Recorder, state: &StateDirectory) 
         create_private_directory(&path).map(|()| path)
     });
     let outcome = match result {
-        Ok(()) => "are in the state directory until the next start".into(),
+        Ok(span) if span <= MIN_BACKLOG_DURATION && error.kind() != ErrorKind::TimedOut => {
+            tracing::warn!(
+                "{error}; its last frames are in the state directory until the next start"
+            );
+            return Ok(());
+        }
+        Ok(_) => "are in the state directory until the next start".into(),
         Err(state_error) => match rescue_to_memory(recorder) {
             Ok(path) => format!(
                 "are in {path:?} until the next start, and a reboot deletes them, because the state directory fails too: {state_error}"
