@@ -19,12 +19,11 @@ use tempfile::NamedTempFile;
 use crate::disk::{is_same_file, sync_directory};
 use crate::hashing::HashQueue;
 use crate::marker::{FileVersion, Marker, open_file};
+use crate::transfers::{TRANSFER_DIRECTORY, format_transfer_id};
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
 /// Has the marker of each received file, under its name.
 pub const MARKER_DIRECTORY: &str = ".lectern/received";
-/// Has an empty file for each transfer that has been stored.
-const TRANSFER_DIRECTORY: &str = ".lectern/transfers";
 /// 16 files of each of 150 stations can be on air at once.
 const MAX_TRANSFER_COUNT: usize = 4096;
 /// The search for a copy of a file ends after this many unused names.
@@ -330,7 +329,8 @@ impl Drop for FilesDirectory {
     }
 }
 
-fn get_descriptor_path(file: &File) -> PathBuf {
+/// Returns a path that leads to `file` even if it has moved, or a mount has hidden it.
+pub fn get_descriptor_path(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
@@ -348,12 +348,6 @@ fn lock_directory(path: &Path) -> io::Result<File> {
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another station uses it")),
         _ => Ok(handle),
     }
-}
-
-/// Unlike the file ID, this does not depend on the symbol size, which can change during a transfer.
-fn format_transfer_id(descriptor: &FileDescriptor) -> String {
-    let checksum = crc32fast::hash(&[&descriptor.hash, descriptor.name.as_bytes()].concat());
-    format!("{checksum:08x}{:08x}", descriptor.transfer_nonce)
 }
 
 /// Yields `notes.pdf`, `notes (2).pdf`, `notes (3).pdf` and so on.

@@ -11,8 +11,10 @@ mod marker;
 mod partial;
 mod spool;
 mod store;
+mod transfers;
 
-pub use directory::{MARKER_DIRECTORY, ReceivedFile, iter_names};
+pub use directory::{MARKER_DIRECTORY, ReceivedFile, get_descriptor_path, iter_names};
 pub use disk::check_free_space;
 pub use spool::{Spool, SpoolWriter};
 pub use store::{DEFAULT_QUOTA_BYTES, FileStore, IncomingFile, IncomingState, StoreView};
+pub use transfers::{copy_transfer_records, has_stored_transfers};

@@ -66,6 +66,8 @@ pub(crate) struct PartialFile {
     /// The sorted IDs of each block's stored symbols.
     symbol_ids: Vec<Vec<u32>>,
     loading: Option<Loading>,
+    /// The same file on earlier disks, each with the index of its next block to copy.
+    sources: Vec<(Self, usize)>,
     is_synced: bool,
     output: Option<Output>,
     /// The number of symbols with which the next block failed to decode.
@@ -153,6 +155,7 @@ impl PartialFile {
             path,
             file,
             loading: None,
+            sources: Vec::new(),
             is_synced: true,
             output: None,
             failed_symbol_count: 0,
@@ -208,25 +211,35 @@ impl PartialFile {
         path == self.path || (self.output.as_ref()).is_some_and(|output| output.file.path() == path)
     }
 
-    /// Adds the symbols of `other`, which is the same file on another disk.
-    pub fn copy_symbols(&mut self, other: &Self) -> io::Result<()> {
-        while self.load_next_block()? {}
-        let file_id = self.descriptor.get_id();
-        for block_index in 0..other.symbol_ids.len() {
-            let mut result = Ok(());
-            other.read_records(block_index, |symbol_id, data| {
-                if result.is_ok() {
-                    result = self.add_symbol(&FileSymbol {
-                        file_id,
-                        block_index: block_index as u16,
-                        symbol_id,
-                        data,
-                    });
-                }
-            })?;
-            result?;
+    /// Has [`Self::decode_next_block`] add the symbols of `other`, which is the same file on another disk.
+    pub fn add_source(&mut self, mut other: Self) {
+        other.output = None;
+        self.sources.append(&mut other.sources);
+        self.sources.push((other, 0));
+    }
+
+    /// Returns whether a block of a source was left to copy.
+    fn copy_next_block(&mut self) -> io::Result<bool> {
+        let Some((source, block_index)) = self.sources.pop() else {
+            return Ok(false);
+        };
+        let (file_id, mut result) = (self.descriptor.get_id(), Ok(()));
+        let read_result = source.read_records(block_index, |symbol_id, data| {
+            if result.is_ok() {
+                result = self.add_symbol(&FileSymbol {
+                    file_id,
+                    block_index: block_index as u16,
+                    symbol_id,
+                    data,
+                });
+            }
+        });
+        let next_index = block_index + usize::from(result.is_ok());
+        // The earlier disk may be gone.
+        if read_result.is_ok() && next_index < source.symbol_ids.len() {
+            self.sources.push((source, next_index));
         }
-        Ok(())
+        result.map(|()| true)
     }
 
     /// Stores `symbol`, unless it is known, surplus, or does not fit the descriptor.
@@ -267,9 +280,9 @@ impl PartialFile {
         }
     }
 
-    /// Reads or decodes at most one block, so that the caller can go on storing symbols.
+    /// Reads, copies or decodes at most one block, so that the caller can go on storing symbols.
     pub fn decode_next_block(&mut self) -> Result<Decoding> {
-        if self.load_next_block()? {
+        if self.load_next_block()? || self.copy_next_block()? {
             return Ok(Decoding::Advanced);
         }
         let block_index = self.output.as_ref().map_or(0, |output| output.block_count);

@@ -545,8 +545,7 @@ impl FileStore {
                     entry.record_result(now, result);
                 }
                 if is_admitted && let (Some(partial), None) = (&mut entry.partial, &entry.failure) {
-                    // The earlier disk may be gone.
-                    _ = partial.copy_symbols(&old_partial);
+                    partial.add_source(old_partial);
                 }
             }
             self.entries.insert(id, entry);

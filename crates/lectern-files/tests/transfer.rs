@@ -662,6 +662,23 @@ fn large_incomplete_file_is_read_in_steps_that_lose_no_new_symbol() {
 }
 
 #[test]
+fn symbols_are_copied_to_another_disk_one_block_in_each_step() {
+    let content = generate_content(2 * 8192 * SYMBOL_BYTES + 1, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let (mut receiver, old_disk) = (Receiver::new(QUOTA_BYTES), TempDir::new().unwrap());
+    let old_bytes = receiver.receive_packets(&mut spool, 15_000).incoming[0].received_bytes;
+    fs::rename(&receiver.directory, &old_disk).unwrap();
+    receiver.store.run_step(receiver.now, []);
+    let copied_bytes = receiver.store.get_view(receiver.now).incoming[0].received_bytes;
+    assert!(
+        copied_bytes < old_bytes / 2,
+        "one step copied {copied_bytes} bytes"
+    );
+    receiver.receive_packets(&mut spool, 2500);
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
 fn symbols_of_a_paused_transfer_outlast_a_mount_but_not_their_deletion() {
     run_in_mount_namespace(|| {
         for is_deleted in [false, true] {

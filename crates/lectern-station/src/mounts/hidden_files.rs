@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use lectern_files::{MARKER_DIRECTORY, check_free_space, iter_names};
+use lectern_files::{
+    MARKER_DIRECTORY, check_free_space, copy_transfer_records, get_descriptor_path,
+    has_stored_transfers, iter_names,
+};
 use lectern_record::is_unfinished;
 use nix::sys::statvfs::fstatvfs;
 use tempfile::NamedTempFile;
@@ -49,7 +51,7 @@ impl HiddenFiles {
     }
 
     fn get_path(&self) -> PathBuf {
-        format!("/proc/self/fd/{}", self.handle.as_raw_fd()).into()
+        get_descriptor_path(&self.handle)
     }
 
     /// Returns whether every file has reached `target`. `kind` tells what the directory holds.
@@ -88,7 +90,7 @@ impl HiddenFiles {
                 }
             }
         }
-        let move_file = |name: &str| -> Result<()> {
+        let store_file = |name: &str| -> Result<()> {
             let new_name = copy_file(&source.join(name), target, name, quota_bytes, progress)?;
             if kind == ProblemKind::Files {
                 let marker = source.join(MARKER_DIRECTORY).join(name);
@@ -99,12 +101,19 @@ impl HiddenFiles {
                     .map_err(io::Error::from)?;
                 File::open(directory)?.sync_all()?;
             }
-            if self.min_write_time.is_none() {
-                fs::remove_file(source.join(name))?;
-            }
             tracing::info!(
                 "copied {new_name:?}, which was stored while its disk was unavailable, to {target:?}"
             );
+            Ok(())
+        };
+        let move_file = |name: &str| -> Result<()> {
+            // A file that was removed from the disk is received again while that is missing.
+            if kind != ProblemKind::Files || !has_stored_transfers(&source, name, target)? {
+                store_file(name)?;
+            }
+            if self.min_write_time.is_none() {
+                fs::remove_file(source.join(name))?;
+            }
             Ok(())
         };
         pending_names.sort();
@@ -116,6 +125,9 @@ impl HiddenFiles {
                     Err(error) => result = result.and(Err(error)),
                 }
             }
+        }
+        if kind == ProblemKind::Files && result.is_ok() {
+            copy_transfer_records(&source, target, self.min_write_time)?;
         }
         result
     }

@@ -1,0 +1,76 @@
+//! A files directory has an empty file for each transfer that it has stored, so that a removed file stays removed.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::time::SystemTime;
+
+use lectern_wire::file::FileDescriptor;
+
+use crate::directory::MARKER_DIRECTORY;
+use crate::disk::sync_directory;
+use crate::marker::Marker;
+
+pub(crate) const TRANSFER_DIRECTORY: &str = ".lectern/transfers";
+
+/// Unlike the file ID, this does not depend on the symbol size, which can change during a transfer.
+pub(crate) fn format_transfer_id(descriptor: &FileDescriptor) -> String {
+    let prefix = format_content_id(&descriptor.hash, &descriptor.name);
+    format!("{prefix}{:08x}", descriptor.transfer_nonce)
+}
+
+fn format_content_id(hash: &[u8], name: &str) -> String {
+    format!("{:08x}", crc32fast::hash(&[hash, name.as_bytes()].concat()))
+}
+
+fn list_records(directory: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    match directory.join(TRANSFER_DIRECTORY).read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.collect(),
+    }
+}
+
+/// Returns `notes.pdf` for `notes (2).pdf`.
+fn remove_name_number(name: &str) -> Option<String> {
+    let (stem, rest) = name.rsplit_once(" (")?;
+    Some(format!("{stem}{}", rest.split_once(')')?.1))
+}
+
+/// Returns whether the files directory `target` has stored every transfer from which `source` has its file `name`.
+///
+/// Then `target` has that file, or its user has removed it.
+pub fn has_stored_transfers(source: &Path, name: &str, target: &Path) -> io::Result<bool> {
+    let Some(marker) = Marker::parse(&fs::read(source.join(MARKER_DIRECTORY).join(name))?) else {
+        return Ok(false);
+    };
+    let sent_names = [name.to_owned()]
+        .into_iter()
+        .chain(remove_name_number(name));
+    let prefixes = Vec::from_iter(sent_names.map(|name| format_content_id(&marker.hash, &name)));
+    let mut ids = Vec::from_iter(list_records(source)?.iter().map(fs::DirEntry::file_name));
+    ids.retain(|id| (prefixes.iter()).any(|prefix| id.to_string_lossy().starts_with(prefix)));
+    let directory = target.join(TRANSFER_DIRECTORY);
+    Ok(!ids.is_empty() && ids.iter().all(|id| directory.join(id).exists()))
+}
+
+/// Records in the files directory `target` the transfers that `source` has stored, from `min_time` on if there is one.
+pub fn copy_transfer_records(
+    source: &Path,
+    target: &Path,
+    min_time: Option<SystemTime>,
+) -> io::Result<()> {
+    let directory = target.join(TRANSFER_DIRECTORY);
+    let mut has_new_record = false;
+    for record in list_records(source)? {
+        let path = directory.join(record.file_name());
+        if min_time <= Some(record.metadata()?.modified()?) && !path.try_exists()? {
+            fs::create_dir_all(&directory)?;
+            File::create(path)?;
+            has_new_record = true;
+        }
+    }
+    match has_new_record {
+        true => directory.ancestors().take(2).try_for_each(sync_directory),
+        false => Ok(()),
+    }
+}
