@@ -17,3 +17,14 @@ That left three faults, of which a second model found the last two.
 | If the old files were gone, the position was saved without them, and no problem was listed. | A PDF file is written from memory. Images are not in memory, so their loss is a problem until the next upload. | `uploaded_images_that_were_lost_with_their_disk_are_a_problem_until_another_upload` |
 
 **Test.** `deck_that_was_uploaded_before_a_mount_is_restored_after_a_page_turn`, with and without the old files.
+
+## What a third model found
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A disk that was mounted after the start never had its deck restored. | Only the start looked for one. | A thread looks again whenever another directory is at the path. Of two restored decks that nobody has turned, the newer one stays. | `deck_is_restored_from_a_disk_that_is_mounted_after_the_start_unless_a_newer_one_is_open` |
+| A closed deck returned at the next late mount, and then replaced the current one on the disk. | The copy left the original under the mount point. | It is removed after the copy, or with the deck. | `closed_deck_does_not_return_from_under_the_mount_point` |
+| A shutdown within a second of the mount lost the deck (by reading). | Only the check of each second started the copy. | The exit checks too. | `deck_is_restored_after_a_shutdown_just_after_a_mount` |
+
+A crash between the mount and the copy still leaves the deck under the mount point (`known_issue_crash_at_the_mount_of_the_state_disk_leaves_the_deck_hidden`). A shorter interval would only narrow that time.
+The next process sees the same disk as after a run without an upload, and needs root to look under the mount. The files are kept, and a start before the mount restores them.

@@ -1,4 +1,4 @@
-//! A station whose recordings and files are on a disk that is mounted late.
+//! A station whose recordings, files and state are on a disk that is mounted late.
 
 use std::path::Path;
 use std::process::Command;
@@ -25,7 +25,7 @@ fn count_recordings(directory: &Path) -> usize {
 }
 
 /// Runs the calling test in a mount namespace, and returns `true`, unless it is in that namespace.
-fn rerun_in_mount_namespace() -> bool {
+pub fn rerun_in_mount_namespace() -> bool {
     if env::var_os(NAMESPACE_VARIABLE).is_some() {
         return false;
     }
@@ -234,4 +234,85 @@ fn missing_disk_is_reported_and_gets_what_was_stored_under_its_mount_point() {
     drop(station);
     run_to_success(&mut network.create_command("umount -nl srv disk"));
     assert_eq!(count_recordings(&recordings), 0);
+}
+
+/// Makes `disk` a file system that [`mount_disk`] mounts at `srv`, and that keeps its files in between.
+pub fn create_disk(network: &TestNetwork) {
+    for command_line in ["mkdir disk srv", "mount -n -t tmpfs none disk"] {
+        run_to_success(&mut network.create_command(command_line));
+    }
+}
+
+pub fn mount_disk(network: &TestNetwork) {
+    run_to_success(&mut network.create_command("mount -n --bind disk srv"));
+}
+
+pub fn unmount_directories(network: &TestNetwork, names: &str) {
+    run_to_success(&mut network.create_command(&format!("umount -nl {names}")));
+}
+
+#[test]
+fn state_under_the_mount_point_does_not_return_at_the_next_late_mount() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    create_disk(&network);
+    let mut station = network.start_station(0, "--state-directory srv/state");
+    station.send_command("PUT", "/api/description", json!({"text": "old"}));
+    mount_disk(&network);
+    station.send_command("PUT", "/api/description", json!({"text": "new"}));
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    unmount_directories(&network, "srv");
+
+    let station = network.start_station(0, "--state-directory srv/state");
+    assert_ne!(&*station.get_state().own.description, "old");
+    mount_disk(&network);
+    wait_until("the disk's description is restored", TIMEOUT, || {
+        (&*station.get_state().own.description == "new").then_some(())
+    });
+    drop(station);
+    unmount_directories(&network, "srv disk");
+}
+
+#[test]
+fn removed_file_stays_removed_on_either_side_of_a_late_mount() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    create_disk(&network);
+    let (sender, files) = (network.start_station(0, ""), network.get_path("srv/files"));
+    let wait_for_file = |station: &TestStation, name: &str| {
+        wait_until(&format!("{name} is listed"), TIMEOUT, || {
+            let mut files = station.get_state().files.received.into_iter();
+            files.find(|file| file.name == name)
+        })
+    };
+    let receive_and_remove = |station: &TestStation, name: &str| {
+        let path = format!("/api/files?name={name}&repeat_s=600");
+        assert!(
+            sender
+                .client
+                .post_bytes(&path, name.as_bytes())
+                .unwrap()
+                .is_success()
+        );
+        wait_for_file(station, name);
+        fs::remove_file(files.join(name)).unwrap();
+    };
+    mount_disk(&network);
+    let mut station = network.start_station(1, OPTIONS);
+    receive_and_remove(&station, "a");
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    unmount_directories(&network, "srv");
+
+    let mut station = network.start_station(1, OPTIONS);
+    wait_for_file(&station, "a");
+    receive_and_remove(&station, "b");
+    mount_disk(&network);
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    let record_count = files.join(".lectern/transfers").read_dir().unwrap().count();
+    assert_eq!((files.join("a").exists(), record_count), (false, 2));
+    unmount_directories(&network, "srv disk");
 }

@@ -160,6 +160,7 @@ impl Daemon {
             driver.check_health(driver.clock.read_time());
             (driver.event_sink.take(), driver.take_recorder())
         });
+        self.shared.start_saving_missing_deck();
         // This waits for the disk, so it happens outside the lock.
         let state_directory = &self.shared.state_directory;
         let result = feed.map_or(Ok(()), |mut feed| {

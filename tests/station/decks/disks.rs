@@ -133,7 +133,7 @@ fn upload_images(network: &TestNetwork, lecturer: &DeckStation, count: usize) {
 }
 
 /// Makes the state directory a link to `name`, atomically like a mount.
-fn select_state_disk(network: &TestNetwork, name: &str) {
+pub(super) fn select_state_disk(network: &TestNetwork, name: &str) {
     symlink(name, network.get_path("link")).unwrap();
     fs::rename(network.get_path("link"), network.get_path("state")).unwrap();
 }

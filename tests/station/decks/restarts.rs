@@ -1,6 +1,7 @@
 //! Which saved deck a start restores.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +9,9 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use serde_json::json;
 
+use super::disks::select_state_disk;
 use super::{DeckStation, create_blank_deck, remove_uploaded_files, wait_for_saved_page};
+use crate::mounts::{create_disk, mount_disk, rerun_in_mount_namespace, unmount_directories};
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{create_command, wait_until};
 
@@ -62,6 +65,93 @@ fn deck_that_was_not_turned_since_a_mount_is_restored() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     mount_disk_after_upload(&mut network, true).kill_at_page(&network, 2);
     assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
+}
+
+#[test]
+fn deck_is_restored_after_a_shutdown_just_after_a_mount() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut station = mount_disk_after_upload(&mut network, true).station;
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
+}
+
+/// The process does not run between the mount and its end, and its successor cannot look under the mount.
+#[test]
+#[should_panic(expected = "the hidden deck is not restored")]
+fn known_issue_crash_at_the_mount_of_the_state_disk_leaves_the_deck_hidden() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    save_deck(&mut network);
+    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+    let deck = DeckStation::start(&mut network, 0, "").get_state().deck;
+    assert!(deck.is_some(), "the hidden deck is not restored");
+}
+
+#[track_caller]
+fn wait_for_page_count(station: &DeckStation, page_count: usize) {
+    wait_until("the expected deck is open", TIMEOUT, || {
+        (station.get_state().deck).filter(|deck| deck.page_count == page_count)
+    });
+}
+
+#[test]
+fn deck_is_restored_from_a_disk_that_is_mounted_after_the_start_unless_a_newer_one_is_open() {
+    for (hidden_deck_order, expected_page_count) in [(None, 3), (Some(0), 3), (Some(1), 2)] {
+        let mut network = TestNetwork::start(Profile::Clear, 1);
+        let [state, hidden, disk] = ["state", "hidden", "disk"].map(|name| network.get_path(name));
+        for order in 0..2 {
+            if hidden_deck_order == Some(order) {
+                let station = DeckStation::start(&mut network, 0, "");
+                assert_eq!(station.upload_deck(&create_blank_deck(2)).0, 200);
+                station.kill_at_page(&network, 1);
+                fs::rename(&state, &hidden).unwrap();
+            }
+            if order == 0 {
+                save_deck(&mut network);
+                fs::rename(&state, &disk).unwrap();
+            }
+        }
+        fs::create_dir_all(&hidden).unwrap();
+        select_state_disk(&network, "hidden");
+        let station = DeckStation::start(&mut network, 0, "");
+        select_state_disk(&network, "disk");
+        if expected_page_count == 2 {
+            wait_for_saved_page(&network, 1);
+        }
+        wait_for_page_count(&station, expected_page_count);
+    }
+}
+
+#[test]
+fn closed_deck_does_not_return_from_under_the_mount_point() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    for is_copied in [false, true] {
+        let mut network = TestNetwork::start(Profile::Clear, 1);
+        create_disk(&network);
+        symlink("srv", network.get_path("state")).unwrap();
+        let mut station = DeckStation::start(&mut network, 0, "");
+        assert_eq!(station.upload_deck(&create_blank_deck(1)).0, 200);
+        wait_for_saved_page(&network, 1);
+        mount_disk(&network);
+        if is_copied {
+            wait_for_saved_page(&network, 1);
+        }
+        station.send_command("DELETE", "/api/deck", json!({}));
+        assert!(
+            station
+                .station
+                .process
+                .terminate(TIMEOUT)
+                .unwrap()
+                .success()
+        );
+        unmount_directories(&network, "srv disk");
+        assert_eq!(
+            DeckStation::start(&mut network, 0, "").get_state().deck,
+            None
+        );
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Reads and checks a deck, and restores the one from before a restart. These calls block.
+//! Reads and checks a deck. These calls block.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -11,42 +11,19 @@ use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
 use super::fingerprint::read_fingerprint;
 use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
 use super::service::Selection;
-use super::store::{DeckDirectory, SavedPosition, find_saved_deck};
+use super::store::DeckDirectory;
 use super::threads::spawn_threads;
 use crate::disk::{DiskMonitor, run_until_stalled};
+use crate::draw_random_bytes;
 use crate::input::{Origin, check_clip};
 use crate::shared::Shared;
-use crate::{draw_random_bytes, lock_mutex};
 
 /// A command whose files take longer to read fails, so that they do not go on air long after it.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
-type SavedDeck = (DeckDirectory, SavedPosition);
-
 impl Shared {
-    /// Opens the configured deck, and then what was open before a restart.
-    ///
-    /// A step whose disk stalls is completed in the background.
-    pub fn restore_deck(self: &Arc<Self>) -> Result<()> {
-        self.start_settings_deck(Selection::default())?;
-        if !self.info.can_transmit {
-            return Ok(());
-        }
-        self.run_until_stalled(self.state_directory.get_monitor(), |shared| {
-            let monitor = shared.state_directory.get_monitor();
-            if let Some(saved) = monitor.run_operation(|| find_saved_deck(&shared.state_directory))
-                && let Err(error) = shared.restore_saved_deck(saved)
-            {
-                shared.report_screen_result(Err(
-                    error.context("cannot restore the deck from before the restart")
-                ));
-            }
-            Ok(())
-        })
-    }
-
     /// Returns the result of `task`, unless `monitor` stalls first. A later error becomes a problem.
-    fn run_until_stalled(
+    pub(super) fn run_until_stalled(
         self: &Arc<Self>,
         monitor: &DiskMonitor,
         task: impl FnOnce(&Arc<Self>) -> Result<()> + Send + 'static,
@@ -60,45 +37,6 @@ impl Shared {
         if let Err(error) = result {
             (self.lock_driver()).report_input_incident(MediaKind::Screen, format!("{error:#}"));
         }
-    }
-
-    /// Changes nothing if a user has chosen the screen's content, or sent it, since the start.
-    fn restore_saved_deck(self: &Arc<Self>, (directory, position): SavedDeck) -> Result<()> {
-        let directory = Arc::new(directory);
-        let (mut upload, mut result) = (None, Ok(()));
-        if position.is_uploaded {
-            let spec =
-                self.create_upload_spec(directory.clone(), position.path.clone(), position.name);
-            result = (self.load_deck(spec, position.page_index)).map(|deck| upload = Some(deck));
-        }
-        self.access_driver(|driver| {
-            let is_turned = |deck: &OpenDeck| deck.spec.directory.is_some();
-            if driver.is_screen_requested()
-                || self.decks.get_applied_selection() != Selection::default()
-                || driver.inputs.deck.as_ref().is_some_and(is_turned)
-            {
-                directory.discard();
-            } else if upload.is_some() {
-                upload = driver.replace_deck(upload.take());
-            } else if let Some(deck) = &mut driver.inputs.deck
-                && deck.spec.path == position.path
-            {
-                (deck.spec.directory, deck.spec.slide_interval) = (Some(directory.clone()), None);
-                let page_index = position.page_index.min(deck.pages.len() - 1);
-                driver.select_page(self.clock.read_time(), page_index);
-            } else {
-                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
-            }
-            if let Some(deck) = &mut driver.inputs.deck
-                && (deck.spec.directory.as_ref()).is_some_and(|own| Arc::ptr_eq(own, &directory))
-            {
-                deck.shown_index = position
-                    .shown_index
-                    .filter(|&index| index < deck.pages.len());
-                deck.wake_threads();
-            }
-        });
-        result
     }
 
     pub(super) fn create_upload_spec(

@@ -8,6 +8,7 @@ mod fingerprint;
 mod handout;
 mod loading;
 mod open_deck;
+mod restoring;
 mod revision;
 mod service;
 mod store;

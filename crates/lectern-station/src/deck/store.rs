@@ -4,7 +4,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -16,8 +15,8 @@ use tempfile::NamedTempFile;
 
 use crate::clock::read_boot_clock;
 use crate::disk::{
-    BOOT_ID, DiskWriter, StateDirectory, create_private_directory, default_if_missing,
-    lock_directory, remove_durably, sync_parent, write_atomically,
+    BOOT_ID, DiskWriter, HeldDirectory, StateDirectory, create_private_directory,
+    default_if_missing, lock_directory, remove_durably, sync_parent, write_atomically,
 };
 use crate::{draw_random_bytes, lock_mutex};
 
@@ -61,8 +60,11 @@ pub(super) struct PdfSnapshot {
 }
 
 /// Returns this station's newest saved deck that no running station uses, and discards those that
-/// it has replaced. It waits for the disk.
-pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, SavedPosition)> {
+/// it has replaced. It skips a copy of `open_directory`, and waits for the disk.
+pub(super) fn find_saved_deck(
+    state: &StateDirectory,
+    open_directory: Option<&DeckDirectory>,
+) -> Option<(DeckDirectory, SavedPosition)> {
     let aliases = state.list_aliases();
     let is_own = |position: &SavedPosition| {
         position.station == state.get_station_id()
@@ -70,6 +72,7 @@ pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, 
     };
     let mut decks = list_recent_directories(state)
         .into_iter()
+        .filter(|path| open_directory.is_none_or(|open| open.storage.path != *path))
         .filter_map(|path| {
             let position = read_position_file(&path).map(|file| file.position);
             let mut position = position.filter(is_own)?;
@@ -82,7 +85,10 @@ pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, 
                     .skip(1);
                 position.path = path.join(PathBuf::from_iter(inner_names));
             }
-            Some((DeckDirectory::from_path(state, path, Some(lock)), position))
+            let write_time = read_boot_clock() - read_age(&path)?.as_micros() as i64;
+            let mut directory = DeckDirectory::from_path(state, path, Some(lock));
+            directory.restored_position = Some((write_time, position.page_index));
+            Some((directory, position))
         });
     let newest_deck = decks.next();
     decks.for_each(|(directory, _)| directory.discard());
@@ -130,12 +136,16 @@ pub(crate) struct DeckDirectory {
     storage: Arc<Storage>,
     writer: DiskWriter,
     is_kept: AtomicBool,
+    /// The time on the boot clock and the page index of the position that an earlier process saved.
+    restored_position: Option<(i64, usize)>,
 }
 
 struct Storage {
     path: PathBuf,
     /// `None` until the directory exists.
-    lock: Mutex<Option<File>>,
+    lock: Mutex<Option<HeldDirectory>>,
+    /// The previous value of `lock`, if a mount has hidden it, until the new directory has a position.
+    hidden_directory: Mutex<Option<HeldDirectory>>,
     /// Whether the uploaded files were missing from `path`, and have been copied there.
     is_copied: AtomicBool,
 }
@@ -153,9 +163,11 @@ impl DeckDirectory {
     fn from_path(state: &StateDirectory, path: PathBuf, lock: Option<File>) -> Self {
         Self {
             is_kept: lock.is_some().into(),
+            restored_position: None,
             storage: Arc::new(Storage {
                 path,
-                lock: lock.into(),
+                lock: lock.map(HeldDirectory::new).into(),
+                hidden_directory: Mutex::default(),
                 is_copied: false.into(),
             }),
             writer: DiskWriter::new(state.clone()),
@@ -179,10 +191,20 @@ impl DeckDirectory {
         self.storage.path.join(UPLOAD_DIRECTORY_NAME)
     }
 
+    /// Returns whether this deck, now at `page_index`, is as it was restored, and was saved before `other`.
+    pub(super) fn is_older(&self, page_index: usize, other: &Self) -> bool {
+        let positions = self.restored_position.zip(other.restored_position);
+        positions.is_some_and(|((time, index), (other_time, _))| {
+            index == page_index && time < other_time
+        })
+    }
+
     /// Returns whether the directory is no longer at its path, as after a mount. Saving a position restores it.
     pub(super) fn is_missing(&self) -> bool {
         let marker_path = self.storage.path.join(MARKER_FILE_NAME);
-        self.storage.is_created() && marker_path.try_exists().is_ok_and(|exists| !exists)
+        (lock_mutex(&self.storage.lock).as_ref()).is_some_and(|lock| {
+            lock.is_hidden() || marker_path.try_exists().is_ok_and(|exists| !exists)
+        })
     }
 
     /// Returns whether missing files have been copied to their path since the last call.
@@ -214,6 +236,18 @@ impl Drop for DeckDirectory {
     }
 }
 
+/// Empties `directory` if a mount hides it, because a later start before the mount would restore its deck.
+fn remove_hidden_deck(directory: Option<&HeldDirectory>) {
+    if let Some(path) = directory
+        .filter(|held| held.is_hidden())
+        .map(HeldDirectory::get_path)
+    {
+        // The file system under the mount point may be read-only.
+        _ = remove_durably(&path.join(POSITION_FILE_NAME));
+        _ = fs::remove_dir_all(path.join(UPLOAD_DIRECTORY_NAME));
+    }
+}
+
 impl Storage {
     fn is_created(&self) -> bool {
         lock_mutex(&self.lock).is_some()
@@ -221,10 +255,10 @@ impl Storage {
 
     fn create_directory(&self) -> io::Result<()> {
         let (mut lock, marker_path) = (lock_mutex(&self.lock), self.path.join(MARKER_FILE_NAME));
-        if !marker_path.try_exists()? {
+        if !marker_path.try_exists()? || lock.as_ref().is_some_and(HeldDirectory::is_hidden) {
             create_private_directory(&self.path)?;
-            drop(lock.take());
-            *lock = lock_directory(&self.path)?;
+            *lock_mutex(&self.hidden_directory) = lock.take().filter(HeldDirectory::is_hidden);
+            *lock = lock_directory(&self.path)?.map(HeldDirectory::new);
             File::create(marker_path)?;
         }
         Ok(())
@@ -246,10 +280,7 @@ impl Storage {
         if let Some(PdfSnapshot { source, write_time }) = snapshot {
             return self.copy_file(source.open_snapshot()?, *write_time, deck_path);
         }
-        let source = format!(
-            "/proc/self/fd/{}/{UPLOAD_DIRECTORY_NAME}",
-            handle.as_raw_fd()
-        );
+        let source = handle.get_path().join(UPLOAD_DIRECTORY_NAME);
         let entries = fs::read_dir(source).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let entries = entries.map_err(|error| {
             io::Error::other(format!(
@@ -297,10 +328,14 @@ impl Storage {
             position,
             boot_time: BOOT_ID.map(|boot_id| (boot_id, read_boot_clock())),
         };
-        write_atomically(&path, &serde_json::to_vec(&file)?)
+        write_atomically(&path, &serde_json::to_vec(&file)?)?;
+        remove_hidden_deck(lock_mutex(&self.hidden_directory).take().as_ref());
+        Ok(())
     }
 
     fn remove_position(&self) -> io::Result<()> {
+        remove_hidden_deck(lock_mutex(&self.hidden_directory).take().as_ref());
+        remove_hidden_deck(lock_mutex(&self.lock).as_ref());
         match self.is_created() {
             true => remove_durably(&self.path.join(POSITION_FILE_NAME)),
             false => Ok(()),

@@ -1,6 +1,7 @@
 //! Disk access that never blocks the driver, and that lists a failed or stalled disk as a problem.
 
 mod dated_file;
+mod held_directory;
 mod monitor;
 mod state_directory;
 mod state_file;
@@ -9,6 +10,7 @@ mod writer;
 
 pub(crate) use dated_file::BOOT_ID;
 pub use dated_file::{DatedContent, DatedFile, RestoreResult};
+pub(crate) use held_directory::{HeldDirectory, get_file_id};
 pub(crate) use monitor::{
     DiskMonitor, STALL_TIMEOUT, run_until_stalled, run_with_timeout, spawn_disk_thread,
 };

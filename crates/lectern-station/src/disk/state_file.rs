@@ -12,8 +12,9 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use super::StateDirectory;
+use super::held_directory::HeldDirectory;
 use super::monitor::{Operation, spawn_disk_thread};
-use super::state_directory::{default_if_missing, write_atomically};
+use super::state_directory::{default_if_missing, remove_durably, write_atomically};
 use super::writer::{DiskWriter, WriteId, WriteStatus};
 use crate::lock_mutex;
 
@@ -60,6 +61,8 @@ struct Storage {
     damaged_contents: mpsc::Receiver<Vec<u8>>,
     /// The damaged contents of which no copy is stored yet.
     pending_copies: Vec<Vec<u8>>,
+    /// The directories in which the file has been read: those that a mount has hidden, and the current one.
+    held_directories: Vec<HeldDirectory>,
 }
 
 impl StateDirectory {
@@ -77,6 +80,7 @@ impl StateDirectory {
             newest_write: None,
             damaged_contents: damaged_receiver,
             pending_copies: Vec::new(),
+            held_directories: Vec::new(),
         }));
         let (attempt_sender, attempt_receiver) = mpsc::channel();
         let (stop_sender, stop_receiver) = mpsc::channel();
@@ -167,10 +171,17 @@ impl Storage {
     /// Delivers unknown content to the owner, or else stores `write`. Without one, it repeats a write that the disk lacks.
     fn synchronize_file(&mut self, write: Option<&Write>) -> io::Result<()> {
         self.newest_write = write.cloned().or(self.newest_write.take());
+        self.held_directories.retain(HeldDirectory::is_hidden);
+        let hidden_count = self.held_directories.len();
         let directory = (self.directory).lock_station_directory(self.newest_write.is_some());
-        let path = default_if_missing(directory.map(|path| Some(path.join(self.name))))?;
+        let directory = default_if_missing(directory.map(Some))?;
+        let handle = directory
+            .as_ref()
+            .and_then(|path| fs::File::open(path).ok());
+        let path = directory.map(|path| path.join(self.name));
         let read_file = |path| default_if_missing(fs::read(path).map(Some));
         let old_content = path.as_ref().map_or(Ok(None), read_file)?;
+        self.held_directories.extend(handle.map(HeldDirectory::new));
         let old_hash = old_content.as_deref().map(hash_content);
         let is_unknown = old_hash
             .is_some_and(|hash| self.known_hashes.insert(hash) && old_hash != self.attempted_hash);
@@ -185,14 +196,20 @@ impl Storage {
             return write.map_or(Ok(()), |_| Err(io::ErrorKind::WouldBlock.into()));
         };
         let hash = hash_content(&content);
-        if write.is_none() && old_hash == Some(hash) {
-            return Ok(());
+        if write.is_some() || old_hash != Some(hash) {
+            self.store_damaged_copies(&path)?;
+            self.attempted_hash = Some(hash);
+            write_atomically(&path, &content)?;
+            self.known_hashes.retain(|&hash| Some(hash) != old_hash);
+            self.known_hashes.insert(hash);
         }
-        self.store_damaged_copies(&path)?;
-        self.attempted_hash = Some(hash);
-        write_atomically(&path, &content)?;
-        self.known_hashes.retain(|&hash| Some(hash) != old_hash);
-        self.known_hashes.insert(hash);
+        // A later start before the mount would take the hidden file for the newest state.
+        for hidden in self.held_directories.drain(..hidden_count) {
+            if hidden.is_hidden() {
+                // The file system under the mount point may be read-only.
+                _ = remove_durably(&hidden.get_path().join(self.name));
+            }
+        }
         Ok(())
     }
 

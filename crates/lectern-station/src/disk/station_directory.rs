@@ -4,12 +4,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FcntlArg, fcntl};
 
+use super::held_directory::is_same_directory;
 use super::state_directory::{
     create_private_directory, default_if_missing, lock_directory, write_atomically,
 };
@@ -54,7 +54,8 @@ impl StationDirectory {
         aliases: &[String],
         may_create: bool,
     ) -> io::Result<PathBuf> {
-        let lock = (self.lock.take()).filter(|(path, lock)| is_same_directory(path, lock));
+        let lock = (self.lock.take())
+            .filter(|(path, lock)| is_same_directory(path, lock).unwrap_or(false));
         let (path, lock) = match lock {
             Some(lock) => lock,
             None => {
@@ -188,13 +189,6 @@ fn is_holder_exiting(path: &Path) -> bool {
     let mut lock = build_record_lock(libc::F_WRLCK);
     File::open(path).is_ok_and(|file| fcntl(&file, FcntlArg::F_OFD_GETLK(&mut lock)).is_ok())
         && lock.l_type != libc::F_UNLCK as libc::c_short
-}
-
-/// A mount, or a restored backup, can put another directory at the path of a locked one.
-fn is_same_directory(path: &Path, lock: &File) -> bool {
-    let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    let id = path.metadata().map(get_id);
-    id.is_ok_and(|id| lock.metadata().is_ok_and(|locked| get_id(locked) == id))
 }
 
 #[cfg(test)]
