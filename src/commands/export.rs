@@ -32,7 +32,12 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let listing = Catalog::new(&arguments.directory).list_seminars()?;
+    let mut catalog = Catalog::new(&arguments.directory);
+    // An export aligns only its own seminar.
+    let listing = match arguments.output {
+        Some(_) => catalog.list_unaligned_seminars()?,
+        None => catalog.list_seminars()?,
+    };
     print_warnings(&listing.warnings);
     let seminars = listing.seminars;
     if seminars.is_empty() {

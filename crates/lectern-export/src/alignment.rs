@@ -23,15 +23,10 @@ type PacketTimes = HashMap<u64, u64>;
 ///
 /// A file without common packets moves with the nearest aligned file of its recording process.
 pub(crate) fn align_files(seminar: Seminar) -> Seminar {
-    let mut files = seminar.files.clone();
-    let has_second_campus = (0..files.len()).any(|index| {
-        files[..index].iter().any(|other| {
-            is_overlapping(other, &files[index]) || has_other_clock(other, &files[index])
-        })
-    });
-    if !has_second_campus {
+    if !has_second_campus(&seminar) {
         return seminar;
     }
+    let mut files = seminar.files;
     // The rendering reports a file that cannot be read.
     let packet_times = Vec::from_iter(
         files
@@ -44,6 +39,14 @@ pub(crate) fn align_files(seminar: Seminar) -> Seminar {
     }
     files.sort_by_key(|file| file.summary.start_time);
     Seminar::new(files, seminar.title)
+}
+
+/// Returns whether two files of one turn may be on different clocks.
+pub(crate) fn has_second_campus(Seminar { files, .. }: &Seminar) -> bool {
+    files.iter().enumerate().any(|(index, file)| {
+        (files[..index].iter())
+            .any(|other| is_overlapping(other, file) || has_other_clock(other, file))
+    })
 }
 
 /// Returns the start of each of the sorted `files` on the clock of the first one.
@@ -59,14 +62,25 @@ fn compute_start_times(files: &[SeminarFile], packet_times: &[PacketTimes]) -> V
                 }
                 let (times, own_times) = (&packet_times[reference], &packet_times[index]);
                 // A turn may be shorter than the clocks' difference. A replayed clip is no copy of one.
-                let min_count = match is_overlapping(
-                    &files[index.min(reference)],
-                    &files[index.max(reference)],
-                ) {
-                    true => 0,
-                    false => times.len().min(own_times.len()) / 2,
+                let (earlier, later) = (&files[index.min(reference)], &files[index.max(reference)]);
+                let compute_min_count = |offset_ms| {
+                    if is_overlapping(earlier, later) {
+                        0
+                    } else if has_same_clock(earlier, later) {
+                        times.len().min(own_times.len()) / 2
+                    } else {
+                        count_overlapping_packets(times, own_times, offset_ms) / 2
+                    }
                 };
-                start_times[index] = find_start_time(reference_time, times, own_times, min_count);
+                let offset = find_offset(times, own_times)
+                    .filter(|&(offset_ms, count)| count >= compute_min_count(offset_ms));
+                start_times[index] = offset.and_then(|(offset_ms, _)| {
+                    let distance = Duration::from_millis(offset_ms.unsigned_abs());
+                    match offset_ms < 0 {
+                        true => reference_time.checked_sub(distance),
+                        false => reference_time.checked_add(distance),
+                    }
+                });
                 references.extend(start_times[index].map(|time| (index, time)));
             }
         }
@@ -122,25 +136,46 @@ pub(crate) fn has_other_clock(file: &SeminarFile, other: &SeminarFile) -> bool {
     is_same_turn(file, other) && clock_ids.is_some_and(|(id, other_id)| id != other_id)
 }
 
+pub(crate) fn has_same_clock(file: &SeminarFile, other: &SeminarFile) -> bool {
+    file.summary.clock_id.is_some() && file.summary.clock_id == other.summary.clock_id
+}
+
 fn is_overlapping(earlier: &SeminarFile, later: &SeminarFile) -> bool {
     let end_time = earlier.summary.start_time + Duration::from_millis(earlier.summary.duration_ms);
     is_same_turn(earlier, later) && later.summary.start_time + MIN_OVERLAP <= end_time
 }
 
-/// Returns the start of the file with `times_ms` on the reference's clock, by the median of at least `min_count` common packets.
-fn find_start_time(
-    reference_start_time: SystemTime,
+/// Returns the median time from the reference's start to that of the file with `times_ms`, and the number of common packets.
+fn find_offset(reference_times_ms: &PacketTimes, times_ms: &PacketTimes) -> Option<(i64, usize)> {
+    let mut offsets_ms =
+        Vec::from_iter(times_ms.iter().filter_map(|(hash, &time_ms)| {
+            reference_times_ms.get(hash)?.checked_signed_diff(time_ms)
+        }));
+    offsets_ms.sort_unstable();
+    let count = offsets_ms.len();
+    (count >= MIN_COMMON_PACKET_COUNT).then(|| (offsets_ms[count / 2], count))
+}
+
+/// Returns how many packets two files can have in common if the second starts `offset_ms` after the reference.
+fn count_overlapping_packets(
     reference_times_ms: &PacketTimes,
     times_ms: &PacketTimes,
-    min_count: usize,
-) -> Option<SystemTime> {
-    let mut start_times = Vec::from_iter(times_ms.iter().filter_map(|(hash, &time_ms)| {
-        let reference_offset = Duration::from_millis(*reference_times_ms.get(hash)?);
-        (reference_start_time + reference_offset).checked_sub(Duration::from_millis(time_ms))
-    }));
-    start_times.sort_unstable();
-    let count = start_times.len();
-    (count >= min_count.max(MIN_COMMON_PACKET_COUNT)).then(|| start_times[count / 2])
+    offset_ms: i64,
+) -> usize {
+    let count_packets = |own: &PacketTimes, other: &PacketTimes, offset_ms: i64| {
+        let span = other.values().min()..=other.values().max();
+        let times = own
+            .values()
+            .map(|time_ms| time_ms.checked_add_signed(offset_ms));
+        times
+            .filter(|time_ms| span.contains(&time_ms.as_ref()))
+            .count()
+    };
+    count_packets(times_ms, reference_times_ms, offset_ms).min(count_packets(
+        reference_times_ms,
+        times_ms,
+        offset_ms.saturating_neg(),
+    ))
 }
 
 fn read_packet_times(file: &SeminarFile) -> io::Result<PacketTimes> {
@@ -157,4 +192,29 @@ fn read_packet_times(file: &SeminarFile) -> io::Result<PacketTimes> {
     Ok(entries
         .filter_map(|(hash, time_ms)| Some((hash, time_ms?)))
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::seminar::tests::build_file;
+
+    #[test]
+    fn short_common_part_aligns_two_campuses_unless_it_is_a_replayed_clip() {
+        let files = [(1, 0), (2, 100)].map(|(clock_id, start_s)| {
+            let mut file = build_file(start_s, 60, "", false);
+            (file.summary.turn_id, file.summary.clock_id) = (Some(1), Some(clock_id));
+            file
+        });
+        // Each file has a packet every second. The first one's hashes are 0 to 59.
+        let date_packets =
+            |hashes: Vec<u64>| PacketTimes::from_iter(hashes.into_iter().zip((0..).step_by(1000)));
+        let continuation = Vec::from_iter(40..100);
+        let replay = Vec::from_iter((100..130).chain(20..35).chain(130..145));
+        for (hashes, expected_start_s) in [(continuation, 40), (replay, 100)] {
+            let packet_times = [Vec::from_iter(0..60), hashes].map(date_packets);
+            let expected = SystemTime::UNIX_EPOCH + Duration::from_secs(expected_start_s);
+            assert_eq!(compute_start_times(&files, &packet_times)[1], expected);
+        }
+    }
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use lectern_record::{is_unfinished, read_contents, read_summary};
 
 use crate::ExportError;
+use crate::alignment::{align_files, has_same_clock, has_second_campus};
 use crate::seminar::{Seminar, SeminarFile, group_files};
 
 /// An unfinished file without a write for this long was left by a crash.
@@ -24,12 +25,17 @@ pub struct Listing {
     pub warnings: Vec<String>,
 }
 
+/// The path, the length and the time of the last change of each file of a seminar.
+type FileVersions = Vec<(PathBuf, u64, SystemTime)>;
+
 /// Lists one directory, and remembers the summary of each file until that file changes.
 pub struct Catalog {
     directory: PathBuf,
     files: HashMap<PathBuf, SeminarFile>,
     /// For each file that has a copy: the time of its last change, and whether it was damaged then.
     damage: HashMap<PathBuf, (SystemTime, bool)>,
+    /// The aligned form of each listed seminar of several campuses, by the versions of its files.
+    alignments: HashMap<FileVersions, Seminar>,
 }
 
 impl Catalog {
@@ -39,13 +45,40 @@ impl Catalog {
             directory: directory.into(),
             files: HashMap::new(),
             damage: HashMap::new(),
+            alignments: HashMap::new(),
         }
     }
 
-    /// Lists the seminars. This blocks: a new or changed file that has no index is read whole.
+    /// Lists the seminars with the durations and the outages of their videos.
+    ///
+    /// Unlike [`Self::list_unaligned_seminars`], it reads a finished seminar of several campuses whole, once.
+    pub fn list_seminars(&mut self) -> Result<Listing, ExportError> {
+        let mut listing = self.list_unaligned_seminars()?;
+        let mut cache = std::mem::take(&mut self.alignments);
+        for seminar in &mut listing.seminars {
+            let has_one_clock =
+                (seminar.files.iter()).all(|file| has_same_clock(file, &seminar.files[0]));
+            if !seminar.is_growing() && !has_one_clock && has_second_campus(seminar) {
+                let files = seminar.files.iter();
+                let versions = Vec::from_iter(
+                    files.map(|file| (file.path.clone(), file.byte_count, file.write_time)),
+                );
+                let aligned =
+                    (cache.remove(&versions)).unwrap_or_else(|| align_files(seminar.clone()));
+                // The start stays, because it is the ID of the seminar and of its video.
+                seminar.duration_ms = aligned.duration_ms;
+                (seminar.outages, seminar.gaps_ms) =
+                    (aligned.outages.clone(), aligned.gaps_ms.clone());
+                self.alignments.insert(versions, aligned);
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Lists the seminars by their files' own clocks. This blocks: a new or changed file that has no index is read whole.
     ///
     /// A growing file is read once. Until it is finished, only its duration follows it.
-    pub fn list_seminars(&mut self) -> Result<Listing, ExportError> {
+    pub fn list_unaligned_seminars(&mut self) -> Result<Listing, ExportError> {
         let mut paths = (self.directory.read_dir())
             .and_then(|entries| {
                 entries

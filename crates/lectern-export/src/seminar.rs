@@ -489,10 +489,15 @@ pub fn format_duration(duration_ms: u64) -> String {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn build_file(start_s: u64, duration_s: u64, title: &str, is_cut_off: bool) -> SeminarFile {
+    pub(crate) fn build_file(
+        start_s: u64,
+        duration_s: u64,
+        title: &str,
+        is_cut_off: bool,
+    ) -> SeminarFile {
         SeminarFile {
             path: PathBuf::new(),
             byte_count: 0,

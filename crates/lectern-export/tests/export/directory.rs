@@ -307,8 +307,7 @@ fn seminar_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() 
 }
 
 #[test]
-#[should_panic(expected = "the list is not aligned")]
-fn known_issue_files_of_two_campuses_are_listed_without_their_alignment() {
+fn files_of_two_campuses_are_listed_with_their_alignment() {
     let [directory, second_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     for directory in [&directory, &second_directory] {
         let mut script = Script::default();
