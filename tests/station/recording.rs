@@ -8,6 +8,7 @@ use std::time::Duration;
 use lectern_record::FileContents;
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
+use lectern_types::limits::PLAYOUT_DELAYS_MS;
 use lectern_types::{MediaKind, Slot};
 use serde_json::{Value, json};
 
@@ -360,17 +361,30 @@ fn count_audio_frames(network: &TestNetwork, directory_name: &str) -> usize {
 
 #[test]
 fn recording_has_every_played_frame_through_a_hand_over_and_the_speakers_sigterm() {
+    assert_hand_over_is_recorded(700);
+}
+
+#[test]
+fn recording_has_every_frame_through_a_hand_over_at_the_shortest_playout_delay() {
+    assert_hand_over_is_recorded(*PLAYOUT_DELAYS_MS.start());
+}
+
+/// A successor with `playout_delay_ms` records a lecturer, and its own turn.
+fn assert_hand_over_is_recorded(playout_delay_ms: u64) {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let clip = encode_clip(&network, "testsrc2=s=320x240:r=30:d=1", "-g 10 -bf 0");
     let input = network.allocate_address();
     let options = format!("--audio-input generated --video-input rtp://{input}");
     let mut lecturer = network.start_station(0, &options);
     let _source = RtpSource::start(input, 1, clip.into_iter().cycle());
-    // The successor plays and records its own turn too.
-    let options = format!(
-        "--audio-input generated --playout-delay-ms 700 --record recordings --rtp-output {}",
-        network.rtp_output
+    let mut options = format!(
+        "--audio-input generated --playout-delay-ms {playout_delay_ms} --record recordings"
     );
+    // Below the channel's delay a station plays no sound, so another one tells what was on air.
+    let _listener = (playout_delay_ms < 400).then(|| network.start_receiver(2));
+    if playout_delay_ms >= 400 {
+        options += &format!(" --rtp-output {}", network.rtp_output);
+    }
     let mut successor = network.start_station(1, &options);
     let (start_time, kinds) = (read_time(), [MediaKind::Audio, MediaKind::Video]);
     let probes = kinds.map(|kind| Slot::ALL.map(|slot| network.start_probe(slot, kind)));
