@@ -27,6 +27,7 @@ so their load is no stall. A lost frame or a violation is expected only at a sta
 **What failed.** The first rules asked only for a stall of 100 ms within 4 s. A model's review showed that this excused repeated frames, wrong holders, a loss of any size and a lasting error, and that it missed violations before the 50 that a report quotes.
 The second rules asked for half the lost time, which failed at the start of a stream, as above. The rule for `media_continuity` is now a sixth.
 Two of ten more runs then failed: a stream that began 2 s after a stall lost 270 ms, and a stall came just after the scenario's end. The rules cover both.
+The browser test of outside encoders accepted a stall up to 500 ms after a click, and one after its last sample for silence. Neither can be the cause, so both spans now end with what they excuse.
 
 **What the mark costs.** While the host stalls, a timing bug of up to twice the stalled time goes unseen, and a loss under `media_continuity` of up to six times that.
 A second review objected to that factor, which we kept: the first 2 s of a stream need about four. We took its other remedies, except that the tests of inputs still match stalls over the whole feed. Of the violations that a report does not quote, only the check and the second are known.

@@ -110,11 +110,12 @@ describe("outside encoders", () => {
       );
       context.diagnostic(`${clickTimes.length} clicks; the picture follows the sound by ${offsets.join(", ")} ms`);
       for (const time of clickTimes) {
-        const nearCount = clickTimes.filter((other) => Math.abs(other - time) < 500).length;
-        await assertNoExcess(10 * nearCount, `${nearCount} clicks near ${time}`, time, time + 500);
+        // Only a stall before a click can have caused it.
+        const recentCount = clickTimes.filter((other) => other <= time && time - other < 500).length;
+        await assertNoExcess(10 * recentCount, `${recentCount} clicks up to ${time}`, time, time);
       }
       const silentCount = levels.filter(({ level }, index) => level + levels[index + 1]?.level < QUIET_LEVEL).length;
-      await assertNoExcess(silentCount, `${silentCount} ms were silent`, startTime);
+      await assertNoExcess(silentCount, `${silentCount} ms were silent`, startTime, levels.at(-1).time);
       assert.ok(levels.length > 0.95 * DURATION_MS && offsets.length >= 2);
       assert.ok(Math.abs(getMedian(offsets)) <= LIP_SYNC_LIMIT_MS);
     });
