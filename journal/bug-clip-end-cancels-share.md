@@ -6,6 +6,8 @@
 
 **Cause.** The end of a clip returned to the slides, which cancels any pending start of the screen.
 
-**Fix.** The clip's last picture stays until that start has finished.
+**Fix.** At the clip's end the slides return, or the screen goes off, without cancelling the picker.
 
-**Test.** "shares a screen that is picked after the end of a clip" in `tests/browser/sources.test.js`.
+**What failed.** The first fix kept the clip until the start had finished. A model that read it saw that a picker which nobody answers then keeps the ended clip on air without a limit, and Chromium confirmed that.
+
+**Test.** "returns to the slides at the end of a clip, and shares a screen that is picked after it" in `tests/browser/sources.test.js`.

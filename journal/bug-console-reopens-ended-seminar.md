@@ -9,3 +9,34 @@
 **Fix.** After the end the page waits for Go on air again, which does not take the role.
 
 **Test.** "does not reopen an ended seminar after a restart" in `tests/browser/sources.test.js`.
+
+## A guest's page still returned
+
+**Found by** a model that read the first fix. It repeated in Chromium.
+
+**How it showed.** A speaker that was not the presenter stayed on air after End seminar. Its station restarted, and its microphone went on air without a click. A station that was down at the end could do so too, although the presenter still announced the end.
+
+**Cause.** Only a presenter's saved request recorded the end. The page also decided from the first state, which can precede the first summary that the station hears.
+
+**Fix.** A saved request records whether it was seen before the end. Such a request is not repeated, and one that a user made after the end is. A page withdraws a request that it has repeated by itself if the station hears of the end before it has won a slot.
+
+That includes an end by a presenter whose whole turn the station missed. Such a presenter says so for as long as it keeps its slot, and in the repetitions of its release, but the station cannot match that with its seminar. The state's `ending_grant` now reports it, and a page withdraws for a grant that it had not seen there.
+
+**Test.** "a guest's page repeats after a restart only a request from after the end" in `tests/browser/seminar-end.test.js`, and "stays off air after a restart if another campus has ended the seminar and given up the role" in `tests/browser/sources.test.js`.
+
+## Still open: an end that nobody announces any more
+
+| One run | The other |
+|---|---|
+| The presenter's station crashes. Another campus takes the role, ends the seminar and releases the floor. The station returns after 30 s. | The presenter's station crashes. Another campus takes the role and releases the floor, or nobody speaks. The station returns after 30 s. |
+
+The station has the same disk in both, receives no packet after its start, and its page has seen the same states. The page must stay off air in the first run, and must return in the second, as every release has promised. We kept the return, and `docs/seminar.md` states the exception.
+
+| Attempt | Why it fails |
+|---|---|
+| Wait until the station has listened. | It hears nothing, however long it waits. This helps only until the other campus's release has been repeated, which the withdrawal above covers without a delay. |
+| Return only if nobody else was on air before the crash. | Any listener can take the role afterwards, and a lecturer whose guest has left would stay off air. |
+| Win the slot without sources, and add them if no campus objects. | A campus that heard the end takes the returning presenter for a new seminar, and sends no word of the end. That needs a new packet. |
+| Let the campus repeat the end after its release. | A station transmits only in a slot, and only for its user. |
+
+**Test.** The "known issue" test in `tests/browser/sources.test.js`.

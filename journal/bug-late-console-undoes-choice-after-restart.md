@@ -8,8 +8,9 @@
 
 **Fix.** The record gives a revision to the start of each capture and to every release by a user. A page leaves alone a connected capture that started above the revision that it saw. It believes an end only from a disk that has every choice that the page saw.
 
-**Still open.** If another campus ends the seminar and releases the floor while this station is down, the console goes on air and starts another. The restarted station hears a silent channel, exactly as if nobody had spoken since its crash, and then it must return. `tests/browser/sources.test.js` has a "known issue" test.
+**Still open.** A console returns after [an end that nobody announces any more](bug-console-reopens-ended-seminar.md).
 
 **Test.** In `tests/browser/two-browsers.test.js`: "do not put the room's microphone in place of one that the hall started after the restart", "do not request the floor again if a user chose to stay off air after the restart" and "return to a station whose old disk holds the end of an earlier seminar".
 
-The laptop still adds its slides to the hall's request if nobody replaced or switched off the screen. It cannot tell that request from the repetition by another owner of its own, whose sources it must complete.
+The laptop also added its slides to the hall's new request, because it could not tell that from the repetition by another owner of its own. A console repeats with `add`, so the station now records a console's request without `add` as a release of the earlier one.
+A request without a `client_id` may be a script's repetition, so a page still completes it. The test is "add nothing to a request that the hall's user made after the restart".

@@ -9,3 +9,5 @@
 **Fix.** The player's mute disables the captured track. A mute countdown, or `mute_screen_sound` in a request, mutes the screen's sound in the station until the microphone is switched on. The page repeats that after a restart.
 
 **Test.** "starts a clip with Space after any click, and silences it with its player" in `tests/browser/sources.test.js`. "takes a clip's sound off air for a request to mute" in `tests/browser/sources.test.js`.
+
+A model that tested the console later found that a release ended the mute, so that the next clip was heard although nobody had pressed Mic. The station forgets the mute with the request. The browser now keeps it while its microphone is off, and sends it with the next request. The second test covers that.

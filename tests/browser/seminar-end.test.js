@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { clickButton, EXPORT_TIMEOUT_MS, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
-import { Campus } from "./support/campus.js";
+import { Campus, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
 test("an ended seminar keeps its video while a campus speaks and another seminar starts", async (context) => {
@@ -46,5 +46,52 @@ test("an ended seminar keeps its video while a campus speaks and another seminar
   await waitForSeminars("Algebra:missing,Optics:ready");
   await clickButton(page, "Play");
   await page.waitForFunction(() => document.querySelector("#player-video").currentTime > 0);
+  assert.deepEqual(page.errors, []);
+});
+
+test("a guest's page repeats after a restart only a request from after the end", async (context) => {
+  const network = await Network.start("clear");
+  context.after(() => network.stop());
+  const browser = await launchBrowser(network);
+  context.after(() => browser.close());
+  const lecturer = new Campus(await network.startStation("Namur", { "audio-input": "generated" }));
+  const guest = new Campus(await network.startStation("Mons", { "audio-input": "generated" }), browser);
+  const page = await guest.openConsole();
+  const waitForSavedRequest = async (isSeminarShownAsEnded) => {
+    await guest.waitForState(({ own }) => own.floor === "on_air");
+    await waitForText(page, "#floor-phase", "On air");
+    await page.locator("#seminar-ended").waitFor({ state: isSeminarShownAsEnded ? "visible" : "hidden" });
+    await page.waitForFunction((time) => JSON.parse(sessionStorage.getItem("floor.request"))?.time > time, Date.now());
+  };
+  const assertOffAir = async () => {
+    await waitForText(page, "#floor-lost", "You are off air");
+    await page.locator("#resume-floor").waitFor();
+    assert.equal((await guest.getOwnStatus()).requested_media, null);
+  };
+  await Promise.all([lecturer.takePresenterRole(), clickButton(page, "Request floor")]);
+  await waitForSavedRequest(false);
+
+  await lecturer.station.sendRequest("PUT", "seminar/end");
+  await waitForSavedRequest(true);
+  await page.reload();
+  await waitForSavedRequest(true);
+  await guest.station.restart();
+  await assertOffAir();
+
+  await clickButton(page, "Go on air again");
+  await waitForSavedRequest(true);
+  await guest.station.restart();
+  await guest.waitForMedia("audio");
+  await lecturer.station.sendRequest("DELETE", "seminar/end");
+  await waitForSavedRequest(false);
+
+  // The station hears of this end only after the page has repeated its request.
+  await guest.station.stop("SIGTERM");
+  await lecturer.station.sendRequest("PUT", "seminar/end");
+  network.injectFault("cut", guest.station, 2, "down");
+  await guest.station.start();
+  await guest.waitForState(({ seminar_ended: isEnded, own }) => isEnded && own.requested_media === null);
+  await waitForInputToSettle();
+  await assertOffAir();
   assert.deepEqual(page.errors, []);
 });

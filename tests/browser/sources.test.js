@@ -140,7 +140,7 @@ describe("the choice of sources", () => {
     await waitForCode((code) => code === 60);
   });
 
-  it("shares a screen that is picked after the end of a clip", async () => {
+  it("returns to the slides at the end of a clip, and shares a screen that is picked after it", async () => {
     const page = await presentSlides();
     await openClip(page);
     await page.evaluate(() => {
@@ -151,6 +151,7 @@ describe("the choice of sources", () => {
     await clickButton(page, "Share");
     await page.waitForFunction(() => "pickScreen" in window);
     await page.locator("#clip-player").dispatchEvent("ended");
+    await lecturer.waitForState(({ own }) => own.screen?.page === 1);
     await page.evaluate(() => window.pickScreen());
     await waitForCode(isShare);
   });
@@ -195,7 +196,7 @@ describe("the choice of sources", () => {
     await waitUntil("the clip is silent", async () => !(await isAudible()), 10_000);
   });
 
-  it("takes a clip's sound off air for a request to mute, also across a restart, and says what is sent", async () => {
+  it("takes a clip's sound off air for a request to mute, also across a restart and a release, and says what is sent", async () => {
     await viewer.takePresenterRole();
     const page = await lecturer.openConsole(SMALL_WINDOW);
     await waitForText(page, "#stage-speaker", "Mons");
@@ -210,6 +211,12 @@ describe("the choice of sources", () => {
     await waitForText(page, "#floor-detail", "and so is any sound of your screen");
     await lecturer.station.restart();
     await lecturer.waitForState(({ own }) => own.requested_media?.join() === "screen" && own.screen_sound_muted);
+    await clickButton(page, "Release floor");
+    await lecturer.waitForState(({ own }) => own.requested_media === null);
+    await waitForText(page, "#floor-label", "Request floor");
+    await page.locator("#clip-file").setInputFiles(clipPath);
+    await lecturer.waitForMedia("screen");
+    assert.ok((await lecturer.getOwnStatus()).screen_sound_muted);
     await clickButton(page, "Mic");
     await waitForSources("audio,screen");
   });
@@ -227,6 +234,16 @@ describe("the choice of sources", () => {
     await lecturer.waitForMedia("audio,screen");
     assert.deepEqual([await isPressed(page, "#share-clip"), await isPressed(page, "#camera")], [false, false]);
     assert.ok(page.errors.splice(0).every((message) => /not responding|worklet/.test(message)));
+  });
+
+  it("keeps the room's deck off air after a restart if the API had replaced it", async () => {
+    await lecturer.station.sendRequest("PUT", "screen", { screen: clipPath });
+    const page = await lecturer.openConsole(SMALL_WINDOW);
+    await clickButton(page, "Request floor");
+    await page.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 2);
+    await lecturer.station.restart();
+    await lecturer.waitForState(({ own }) => own.requested_media?.includes("audio"));
+    assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["audio"]);
   });
 
   it("changes nothing for a duplicate of the tab", async () => {
@@ -338,7 +355,7 @@ describe("the choice of sources", () => {
     await page.close();
   });
 
-  it("turns no page of its own deck with a key after a hand-over", async () => {
+  it("turns no page of its own deck with a key after a hand-over, until it opens slides again", async () => {
     await viewer.station.sendRequest("DELETE", "presenter");
     const page = await presentSlides();
     await lecturer.station.sendRequest("DELETE", "presenter");
@@ -353,6 +370,13 @@ describe("the choice of sources", () => {
       const { deck, own } = await lecturer.station.getState();
       assert.deepEqual([deck.page, own.requested_media], [1, ["audio", "screen"]], keys.join());
     }
+    await page.keyboard.press("t");
+    await page.locator("#thumbnails").waitFor({ state: "hidden" });
+    await openSlides(page, [80, 81]);
+    await waitForText(page, "#slide-position", "Slide 1 of 2");
+    await page.locator("#next-slide:not([data-ignores-keys])").waitFor();
+    await page.keyboard.press("PageDown");
+    await lecturer.waitForState(({ deck }) => deck.page === 2);
   });
 
   it("keeps the presenter's own slide on its stage when another screen is heard first", async () => {
@@ -398,18 +422,37 @@ describe("the choice of sources", () => {
     assert.equal((await lecturer.station.getState()).deck.page, 1);
   });
 
-  it("known issue: goes on air after a restart although another campus ended the seminar meanwhile", async () => {
+  /** Returns the lecturer's own status once it is final, after a restart during which the viewer ended the seminar. */
+  async function restartAfterRemoteEnd(leaveSeminar) {
     const page = await presentSlides();
     await lecturer.station.stop("SIGTERM");
     await viewer.takePresenterRole();
     await viewer.station.sendRequest("PUT", "seminar/end");
-    await viewer.station.sendRequest("DELETE", "floor");
-    await viewer.waitForState(({ slots }) => slots.every(({ state }) => state !== "held"));
-    await waitForInputToSettle();
+    await leaveSeminar();
     await lecturer.station.start();
     const { process_id: processId } = await lecturer.station.getState();
     await page.waitForFunction((id) => JSON.parse(sessionStorage.getItem("floor.request")).processId === id, processId);
-    const { requested_media: media } = await lecturer.getOwnStatus();
+    await waitForInputToSettle();
+    await lecturer.waitForState(({ own }) => own.floor === "idle" || own.presenter === "presenting");
+    return lecturer.getOwnStatus();
+  }
+
+  it("stays off air after a restart if another campus has ended the seminar and given up the role", async () => {
+    const own = await restartAfterRemoteEnd(async () => {
+      await viewer.station.sendRequest("DELETE", "presenter");
+      // The restarted station must not hear a summary of that presenter.
+      await viewer.waitForState(({ presenter }) => presenter === null);
+      await waitForInputToSettle();
+    });
+    assert.equal(own.requested_media, null);
+    await waitForText(lecturer.page, "#floor-lost", "You are off air");
+  });
+
+  it("known issue: goes on air after a restart although another campus ended the seminar and fell silent", async () => {
+    const { requested_media: media } = await restartAfterRemoteEnd(async () => {
+      await viewer.station.sendRequest("DELETE", "floor");
+      await viewer.waitForState(({ link }) => link.silence_ms > 2000);
+    });
     assert.throws(() => assert.equal(media, null), assert.AssertionError);
   });
 

@@ -153,6 +153,80 @@ describe("the captures of a laptop", () => {
     assert.equal((await campus.getOwnStatus()).requested_media, null);
   });
 
+  for (const isRestarted of [false, true]) {
+    const trigger = isRestarted ? "a release and a restart" : "a release";
+    it(`stay muted at Go on air again if another client muted them before ${trigger}`, async () => {
+      await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
+      const restoreConnections = await disconnectLaptop();
+      await campus.station.sendRequest("PATCH", "floor", { add: ["audio"] });
+      await campus.station.sendRequest("PATCH", "floor", { remove: ["audio"] });
+      await campus.station.sendRequest("DELETE", "floor");
+      if (isRestarted) await campus.station.restart("SIGTERM");
+      restoreConnections();
+      await waitForMicrophoneEnd();
+      await clickButton(laptop, "Go on air again");
+      await campus.waitForState(({ own }) => own.requested_media);
+      assert.deepEqual((await campus.getOwnStatus()).requested_media, []);
+      assert.equal(await laptop.locator("#microphone").getAttribute("aria-pressed"), "false");
+    });
+  }
+
+  it("add nothing to a request that the hall's user made after the restart", async () => {
+    await openSlides(laptop, [6]);
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 2);
+    const restoreConnections = await disconnectLaptop();
+    await campus.station.restart("SIGTERM");
+    const { process_id: processId } = await campus.station.getState();
+    await hall.waitForFunction((id) => sessionStorage.getItem("description.process_id") === id, processId);
+    await clickButton(hall, "Request floor");
+    await campus.waitForMedia("audio");
+    restoreConnections();
+    await laptop.waitForFunction(() => sessionStorage.getItem("floor.request") === "null");
+    await waitForMicrophoneEnd();
+    assert.deepEqual((await campus.getOwnStatus()).requested_media, ["audio"]);
+  });
+
+  it("outlast a failure of their connection, but do not start after a long one", async () => {
+    const interruptShare = async () => {
+      await Promise.all([relay.discardAnswer("/api/capture/screen"), clickButton(laptop, "Share")]);
+      return relay.dropConnections();
+    };
+    (await interruptShare())();
+    await campus.waitForMedia("audio,screen");
+    await waitForCaptures("audio,screen");
+    await waitForInputToSettle();
+    const isSourceChange = (response) => response.request().method() === "PATCH";
+    await Promise.all([laptop.waitForResponse(isSourceChange), relay.closeSockets("/api/capture/screen")]);
+    await campus.waitForMedia("audio,screen");
+    await clickButton(laptop, "Share");
+    await campus.waitForMedia("audio");
+
+    const restoreConnections = await interruptShare();
+    await openSlides(hall, [2]);
+    await waitForText(laptop, "#messages", "so the screen stays off");
+    restoreConnections();
+    await laptop.locator('#share-slides[aria-pressed="true"]').waitFor();
+    await waitForInputToSettle();
+    assert.equal((await campus.station.getState()).deck.is_replaced_by_capture, false);
+  });
+
+  it("deliver a mute of the room's microphone and a release after an outage", async () => {
+    await clickButton(laptop, "Mic");
+    await campus.waitForMedia("");
+    await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+    await laptop.locator('#microphone[aria-pressed="true"]').waitFor();
+    for (const [name, expected] of [
+      ["Mic", ""],
+      ["Release floor", undefined],
+    ]) {
+      const restoreConnections = relay.dropConnections();
+      const isCommand = (request) => request.url().endsWith("/api/floor");
+      await Promise.all([laptop.waitForEvent("requestfailed", isCommand), clickButton(laptop, name)]);
+      restoreConnections();
+      await campus.waitForMedia(expected);
+    }
+  });
+
   it("do not request the floor again if a user chose to stay off air after the restart", async () => {
     const restoreConnections = await restartWhileDisconnected(() => {});
     await campus.station.sendRequest("DELETE", "floor");
@@ -387,7 +461,7 @@ describe("the captures of a laptop", () => {
       [window.sharedTrack] = stream.getTracks();
       navigator.mediaDevices.getDisplayMedia = async () => stream;
     });
-    // The page gives up a capture whose first connection ends before the station has confirmed it.
+    // A share that is still starting would request the floor after the outage.
     const isSourceChange = (response) => response.request().method() === "PATCH";
     await Promise.all([laptop.waitForResponse(isSourceChange), clickButton(laptop, "Share")]);
     await waitForCaptures("audio,screen");

@@ -182,6 +182,7 @@ interface OwnStatus {
   configured_inputs: MediaKind[];
   captured_media: MediaKind[];
   screen_sound_muted: boolean;
+  screen_content_id: number;
   request_number: number | null;
   choices: SourceChoices;
   earlier_choices: SourceChoices;
@@ -252,6 +253,7 @@ interface StationState {
   called_question: string | null;
   slot_reserved: boolean;
   seminar_ended: boolean;
+  ending_grant: string | null;
   deck: DeckState | null;
   files: FilesState;
   shown_decks: (ShownDeck | null)[];

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Command, FloorStatus, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView,
+    Command, FloorStatus, FloorView, GrantId, LocalTime, MediaKind, MediaSet, Slot, StateView,
 };
 
 use crate::metrics::render_metrics;
@@ -90,9 +90,22 @@ impl StationHandle {
         })
     }
 
+    /// Records a release, so that no client repeats a request from before a restart.
+    pub fn supersede_earlier_request(&self) {
+        self.0.access_driver(|driver| {
+            (driver.inputs.capture_claims.record).record_command(&Command::ReleaseFloor);
+        });
+    }
+
     /// Returns whether the screen's sound is off air until the microphone is switched on.
     pub fn is_screen_sound_muted(&self) -> bool {
         self.0.lock_driver().inputs.lifecycle.is_screen_sound_muted
+    }
+
+    /// Returns a checksum of the name or path of the station's own screen content.
+    pub fn get_screen_content_id(&self) -> u32 {
+        let name = (self.0.lock_driver().inputs.screen_settings.screen).to_string();
+        crc32fast::hash(name.as_bytes())
     }
 
     /// Returns the media whose input a client's capture replaces.
@@ -103,6 +116,11 @@ impl StationHandle {
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
         self.0.lock_driver().get_floor_view(self.get_time())
+    }
+
+    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
+    pub fn find_ending_grant(&self) -> Option<GrantId> {
+        self.0.lock_driver().station.find_ending_grant()
     }
 
     /// Returns the name of the presenter that fell silent and has not been heard or replaced since.

@@ -11,11 +11,16 @@ export async function startRelay(url, uplinkDelayMs = 0) {
   const { hostname, port } = new URL(url);
   const connections = [];
   let isDown = false;
+  let onRequest = () => {};
   const server = createServer((client) => {
     if (isDown) return client.destroy();
     const station = connect(port, hostname);
     for (const socket of [client, station]) socket.on("error", () => {});
-    client.once("data", (request) => connections.push({ path: String(request).split(" ")[1], client, station }));
+    client.once("data", (request) => {
+      const path = String(request).split(" ")[1];
+      connections.push({ path, client, station });
+      onRequest(path, client, station);
+    });
     const isCapture = () => connections.some((entry) => entry.client === client && entry.path.includes("/capture/"));
     client.on("data", (data) => setTimeout(() => station.write(data), isCapture() ? uplinkDelayMs : 0));
     client.on("close", () => station.destroy());
@@ -29,6 +34,20 @@ export async function startRelay(url, uplinkDelayMs = 0) {
       isDown = true;
       for (const { client } of connections.splice(0)) client.destroy();
       return () => (isDown = false);
+    },
+    /** Ends only the connections whose path starts with `prefix`. */
+    closeSockets(prefix) {
+      for (const { path, client } of connections) if (path.startsWith(prefix)) client.destroy();
+    },
+    /** Resolves when the station answers the next connection whose path starts with `prefix`, and discards that answer. */
+    discardAnswer(prefix) {
+      return new Promise((resolve) => {
+        onRequest = (path, client, station) => {
+          if (!path.startsWith(prefix)) return;
+          onRequest = () => {};
+          station.unpipe(client).once("data", resolve).resume();
+        };
+      });
     },
     /** Returns the function that resumes the connections whose path starts with `prefix`. */
     stallSockets(prefix) {

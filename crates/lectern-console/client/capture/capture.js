@@ -4,6 +4,8 @@ import { closeInput, SOURCE_NAMES } from "./devices.js";
 import { openSamplePort, readTrack } from "./track-reader.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
+/** A first connection takes the source from any other client, so it must not come long after the user's choice. */
+const FIRST_OPEN_TIMEOUT_MS = 5000;
 /** Exceeds the age of a state that was on its way when the capture connected. */
 const UNLISTED_TIMEOUT_MS = 1000;
 
@@ -20,7 +22,7 @@ export class Capture {
   motionTime = -Infinity;
   /** When a shared screen last changed. */
   changeTime = performance.now();
-  /** Resolves when `isOpen` first becomes true. Rejects if the station is not there to serve the worker. */
+  /** Resolves when `isOpen` first becomes true. Rejects if the station does not serve the worker or connect in time. */
   firstOpen;
   /** Since when the station's state has lacked this capture although it is open. */
   #unlistedTime = Infinity;
@@ -41,6 +43,7 @@ export class Capture {
       resolveFirstOpen = () => resolve(null);
       rejectFirstOpen = () => reject(createOutageError(kind));
     });
+    setTimeout(rejectFirstOpen, FIRST_OPEN_TIMEOUT_MS);
     this.#worker.onmessage = ({ data }) => {
       if (data.type === "error") onError(data.message);
       if (data.type === "heartbeat") this.#sendRequest({ type: "heartbeat" });

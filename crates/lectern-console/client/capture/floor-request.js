@@ -5,6 +5,7 @@ import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import {
   applyMissedChoices,
+  applyMissedMutes,
   canRepeatAutomatically,
   describeRequest,
   loadRequest,
@@ -12,9 +13,10 @@ import {
   storeRequest,
   watchReleases,
 } from "./saved-request.js";
-import { getSelection, saveSelection } from "./selection.js";
+import { getSelection, isScreenSoundMuted, saveSelection } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
 import { endOtherCapture } from "./upload-socket.js";
+import { sendWithdrawal } from "./withdrawal.js";
 
 /** @import { SavedRequest } from "./saved-request.js" */
 
@@ -22,6 +24,7 @@ import { endOtherCapture } from "./upload-socket.js";
 const SOURCE_TIMEOUT_MS = 300;
 /** A restarted station with a slow disk has reopened its deck by then. */
 const DECK_TIMEOUT_MS = 10_000;
+const LATE_RELEASE_LIMIT_MS = 60_000;
 
 export class FloorRequest {
   /** Whether the request ended although the user did not release it. */
@@ -44,6 +47,11 @@ export class FloorRequest {
    */
   #pendingFocus = null;
   #wasRequested = false;
+  /**
+   * The request that this tab has repeated without a click, while the station may yet hear of an end that it missed.
+   * @type {SavedRequest | null}
+   */
+  #provisional = null;
 
   /**
    * @param {import("../session.js").Session} session
@@ -60,6 +68,7 @@ export class FloorRequest {
     const { state, isFloorRequested, isFirstState } = this.#session;
     const [saved, wasRequested] = [this.#saved, this.#wasRequested];
     this.#wasRequested = isFloorRequested;
+    if (saved && isFirstState) applyMissedMutes(saved, state);
     if (saved && saved.processId !== state.process_id) {
       this.#followRestart(saved, this.#sources.isFloorExpected);
     } else if (isFloorRequested && !this.#repetition) {
@@ -70,6 +79,7 @@ export class FloorRequest {
       if (saved && saved.grant !== grant && this.#sources.isFloorExpected) this.#pendingFocus = saved.focus;
       this.#restoreFocus();
       this.#saveRequest();
+      if (this.#provisional) this.#cancelAfterMissedEnd(this.#provisional);
     } else if (saved && wasRequested && !isFloorRequested) {
       if (this.#sources.isFloorExpected || isFirstState) this.#followEnd(saved);
       else this.#forgetRequest();
@@ -95,7 +105,7 @@ export class FloorRequest {
       this.#forgetRequest();
       sources.isFloorExpected = true;
       // A start that is in progress can be cancelled, so a mute during the request takes effect.
-      const floorRequest = sources.sendSources("POST", { media });
+      const floorRequest = sources.sendSources("POST", { media, mute_screen_sound: isScreenSoundMuted() });
       if (needsMicrophone) this.#startMicrophone(isPresenter);
       await floorRequest;
     }
@@ -112,14 +122,18 @@ export class FloorRequest {
       ...saved.media.filter((kind) => kind === "audio" && !saved.foreign.includes(kind)),
     ];
     const isPresenter = saved.isPresenter && !saved.isSeminarEnded;
-    await this.#repeatRequest({ ...saved, captured, isPresenter, time: Date.now() });
+    await this.#repeatRequest({ ...saved, captured, isPresenter, precedesEnd: false, time: Date.now() });
   }
 
   /** Closes the captures last, so that other tabs do not take their withdrawal for a mute. */
   release() {
     this.#forgetRequest();
     recordRelease();
-    return sendCommand("DELETE", "floor").finally(() => this.#sources.closeCaptures());
+    const [revision, time] = [this.#session.state.own.choices.revision, Date.now()];
+    // After a long outage, other users may have taken the request over.
+    const isCurrent = (/** @type {OwnStatus} */ { choices }) =>
+      !this.#sources.isFloorExpected && (choices.revision === revision || Date.now() - time < LATE_RELEASE_LIMIT_MS);
+    return sendWithdrawal(this.#session, "DELETE", {}, isCurrent).finally(() => this.#sources.closeCaptures());
   }
 
   /** Ends this tab's part in a request that another tab or a countdown has released. */
@@ -144,14 +158,16 @@ export class FloorRequest {
       const remedy = hasDeck ? "Your slides return." : saved.isClip ? "Open it again." : "Share it again.";
       showNotice(`The reload stopped your ${sharing}. ${remedy}`);
     }
+    if (isRestarted || !isFloorRequested) applyMissedMutes(saved, state);
     if (isRestarted) await this.#followRestart(saved, true);
     else if (isFloorRequested) await this.#takeOverRequest(saved);
     else this.#followEnd(saved);
   }
 
   /** @param {SavedRequest} saved The request of the previous page, which the station still has. */
-  #takeOverRequest({ captured, deck }) {
-    const sources = this.#sources;
+  #takeOverRequest(saved) {
+    const [{ captured, deck }, sources] = [saved, this.#sources];
+    this.#saved = describeRequest(this.#session, sources, saved);
     sources.isFloorExpected = true;
     const media = this.#session.state.own.requested_media?.filter((kind) => !captured.includes(kind));
     const restartSource = (/** @type {MediaKind} */ kind) =>
@@ -168,14 +184,35 @@ export class FloorRequest {
    */
   async #followRestart(earlierRequest, isOwner) {
     const saved = applyMissedChoices(earlierRequest, this.#session.state, this.#sources.replacedKinds);
+    const contentId = this.#session.state.own.screen_content_id;
+    // A restart replaces what `PUT /api/screen` chose with `--screen-input`.
+    if ((saved.screenContentId ?? contentId) !== contentId && getSelection("screen") === "station") {
+      saveSelection("screen", "off");
+      showNotice("The station no longer has the screen that was on air, so Room stays off.");
+    }
     if (isOwner && canRepeatAutomatically(saved)) {
       showNotice("The station restarted. This page has requested the floor again.", "info");
+      const { isFloorRequested, state } = this.#session;
+      this.#provisional = saved.precedesEnd && !isFloorRequested && !state.seminar_ended ? saved : null;
       await this.#repeatRequest(saved);
     } else if (this.#session.isFloorRequested) {
-      this.#forgetRequest();
+      this.followRelease();
     } else {
       this.#markLost(saved);
     }
+  }
+
+  /**
+   * A restarted station hears of another campus's end only after its first state, but before it wins a slot.
+   * @param {SavedRequest} saved
+   */
+  #cancelAfterMissedEnd({ endingGrant }) {
+    const { state, speakers } = this.#session;
+    // Without another speaker, the end may come from an old disk.
+    const isEndShown = state.seminar_ended && speakers.some(({ isOwn }) => !isOwn);
+    const isEndHeard = isEndShown || (state.ending_grant ?? endingGrant) !== endingGrant;
+    if (isEndHeard || state.own.floor === "on_air") this.#provisional = null;
+    if (isEndHeard) sendCommand("DELETE", "floor");
   }
 
   /** @param {SavedRequest} saved The station has ended it. Only the user repeats it, unless that was a shutdown. */
@@ -185,7 +222,7 @@ export class FloorRequest {
 
   /** @param {SavedRequest} saved */
   #markLost(saved) {
-    [this.isLost, this.#repetition, this.#sources.isDeckChosen] = [true, null, false];
+    [this.isLost, this.#repetition, this.#sources.isDeckChosen, this.#provisional] = [true, null, false, null];
     this.#saved = { ...saved, processId: this.#session.state.process_id, requestNumber: 0 };
     if (loadRequest()) storeRequest(this.#saved);
     this.#deselectAbsentSources(saved);
@@ -270,7 +307,7 @@ export class FloorRequest {
   }
 
   #saveRequest() {
-    const request = describeRequest(this.#session, this.#sources);
+    const request = describeRequest(this.#session, this.#sources, this.#saved);
     this.#saved = { ...request, focus: this.#pendingFocus ?? request.focus };
     if (this.#sources.isFloorExpected) storeRequest(this.#saved);
   }
@@ -297,7 +334,7 @@ export class FloorRequest {
 
   #forgetRequest() {
     this.isLost = this.#sources.isFloorExpected = false;
-    this.#saved = this.#repetition = this.#pendingFocus = null;
+    this.#saved = this.#repetition = this.#pendingFocus = this.#provisional = null;
     storeRequest(null);
   }
 }

@@ -27,8 +27,11 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {MediaKind[]} captured The sources that this tab supplied.
  * @property {boolean} isClip
  * @property {boolean} isPresenter
- * @property {boolean} isSeminarEnded Whether this station had ended the seminar. Taking the role would start another.
+ * @property {boolean} precedesEnd Whether it was seen during a seminar, so that an end comes after the user's choice.
+ * @property {boolean} isSeminarEnded Whether the seminar ended during it. Taking the role would start another.
+ * @property {string | null} endingGrant The former presenter whose end was known, and so cancels nothing.
  * @property {boolean} isScreenSoundMuted
+ * @property {number} [screenContentId] The station's own screen content, if that was on air.
  * @property {DeckState | null} deck The slides that were shown, or that a shared screen had interrupted.
  * @property {boolean} [isPageOutdated] Whether a user has turned the page of `deck` since.
  * @property {{picture: string, areas: FocusArea[]} | null} focus
@@ -37,11 +40,15 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
 /**
  * @param {import("../session.js").Session} session
  * @param {import("./sources.js").Sources} sources
+ * @param {SavedRequest | null} previousRequest The previous description of the same request.
  * @returns {SavedRequest}
  */
-export function describeRequest({ state, updateWallTime }, sources) {
+export function describeRequest({ state, updateWallTime }, sources, previousRequest) {
   const { own, focus } = state;
+  const precedesEnd = !state.seminar_ended || Boolean(previousRequest?.precedesEnd);
   const hasFocus = focus.areas.length > 0 && focus.grant === own.grant && focus.scene === own.screen?.scene;
+  const isOwnScreenSent =
+    own.requested_media?.includes("screen") && !own.captured_media.includes("screen") && !state.deck?.is_uploaded;
   return {
     processId: state.process_id,
     time: updateWallTime,
@@ -53,11 +60,25 @@ export function describeRequest({ state, updateWallTime }, sources) {
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
     isClip: sources.screenMode === "clip",
     isPresenter: own.presenter !== "idle",
-    isSeminarEnded: own.presenter !== "idle" && state.seminar_ended,
+    precedesEnd,
+    isSeminarEnded: state.seminar_ended && (precedesEnd || own.presenter !== "idle"),
+    endingGrant: state.ending_grant,
     isScreenSoundMuted: own.screen_sound_muted,
+    screenContentId: isOwnScreenSent ? own.screen_content_id : undefined,
     deck: sources.isDeckShown || sources.isDeckInterrupted ? state.deck : null,
     focus: hasFocus ? { picture: sources.identifyPicture(own.screen?.page), areas: focus.areas } : null,
   };
+}
+
+/**
+ * Switches off the sources that users switched off after the state that `request` describes.
+ * @param {SavedRequest} request
+ * @param {StationState} state
+ */
+export function applyMissedMutes({ choiceRevision }, { own }) {
+  for (const [index, kind] of MEDIA_KINDS.entries()) {
+    if (own.choices.removal_revisions[index] > choiceRevision) saveSelection(kind, "off");
+  }
 }
 
 /**
@@ -84,11 +105,8 @@ export function applyMissedChoices(earlierRequest, { own, seminar_ended: isSemin
   const isReleased = newestChoices.release_revision > request.choiceRevision;
   // A disk that lacks choices which this tab has seen may hold the end of an earlier seminar.
   const isEndMissed = isSeminarEnded && !request.isSeminarEnded && choices.revision >= request.choiceRevision;
-  if (isReleased || (isEndMissed && earlierRequest.isPresenter)) {
-    return { ...request, time: 0, isSeminarEnded: request.isPresenter && isSeminarEnded };
-  }
-  for (const [index, kind] of MEDIA_KINDS.entries()) {
-    if (newestChoices.removal_revisions[index] > request.choiceRevision) saveSelection(kind, "off");
+  if (isReleased || (isEndMissed && (earlierRequest.isPresenter || request.precedesEnd))) {
+    return { ...request, time: 0, isSeminarEnded };
   }
   const { revision, media: chosenMedia, captured_media: chosenCaptures } = choices;
   if (revision <= request.choiceRevision) return request;

@@ -22,3 +22,14 @@ export function getSelection(kind) {
 export function saveSelection(kind, selection) {
   localStorage.setItem(`source.${kind}`, selection);
 }
+
+const SCREEN_SOUND_KEY = "source.screen_sound_muted";
+
+/** Whether clips and tabs stay silent in the next floor request. The station forgets that at a release. */
+export const isScreenSoundMuted = () =>
+  getSelection("audio") === "off" && localStorage.getItem(SCREEN_SOUND_KEY) === "true";
+
+/** @param {boolean} isMutedOnAir Whether the station mutes the screen's sound. Only the microphone ends the mute. */
+export function followScreenSoundMute(isMutedOnAir) {
+  localStorage.setItem(SCREEN_SOUND_KEY, String(isMutedOnAir || isScreenSoundMuted()));
+}

@@ -10,8 +10,9 @@ import { showNotice } from "../notices.js";
 import { Capture, createOutageError } from "./capture.js";
 import { openClip } from "./clip.js";
 import { closeInput, getSelectedDevice, openInput, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
-import { getSelection, saveSelection } from "./selection.js";
+import { followScreenSoundMute, getSelection, saveSelection } from "./selection.js";
 import { endOtherCapture } from "./upload-socket.js";
+import { sendWithdrawal } from "./withdrawal.js";
 
 /** @type {MediaKind[]} */
 export const MEDIA_KINDS = ["audio", "video", "screen"];
@@ -43,6 +44,11 @@ export class Sources {
    * @type {AbortSignal | undefined}
    */
   #uploadSignal;
+  /**
+   * The signal of the newest start that opens the browser's screen picker.
+   * @type {AbortSignal | undefined}
+   */
+  #pickerSignal;
   /** Resolves when the station has withdrawn every closed capture. */
   #withdrawals = Promise.resolve();
   #previousMedia;
@@ -181,6 +187,7 @@ export class Sources {
       }
     }
     if (media) this.#addReconnectedCaptures(media);
+    followScreenSoundMute(this.#session.state.own.screen_sound_muted);
   }
 
   /** @param {MediaKind[]} media The sources of the floor request. */
@@ -207,6 +214,7 @@ export class Sources {
         if (!signal.aborted) await this.#endCapture(kind);
         return true;
       }
+      if (kind === "screen") this.#pickerSignal = signal;
       return this.#sendInput(kind, await openInput(kind, deviceId), signal);
     });
   }
@@ -273,7 +281,12 @@ export class Sources {
   #stopSource(kind, mutesScreenSound = false) {
     this.#cancelStart(kind);
     this.#closeCapture(kind);
-    return this.sendChange({ remove: [kind], mute_screen_sound: mutesScreenSound });
+    const getCaptureRevision = (/** @type {OwnStatus} */ own) =>
+      own.choices.capture_revisions[MEDIA_KINDS.indexOf(kind)];
+    const captureRevision = getCaptureRevision(this.#session.state.own);
+    const isCurrent = (/** @type {OwnStatus} */ own) =>
+      getSelection(kind) === "off" && getCaptureRevision(own) === captureRevision;
+    return this.sendChange({ remove: [kind], mute_screen_sound: mutesScreenSound }, isCurrent);
   }
 
   /** @param {MediaKind} kind */
@@ -292,22 +305,45 @@ export class Sources {
 
   /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
   stopSharing() {
-    const media = this.#session.state.own.requested_media;
-    // The request that had the slides has ended, and this one belongs to another client.
-    if (media && !media.includes("screen") && !this.isFloorExpected) this.#interruptedDeck = null;
-    return this.isDeckInterrupted ? this.resumeDeck(this.#interruptedDeck) : this.disable("screen");
+    const deck = this.#findReturningDeck();
+    return deck ? this.resumeDeck(deck) : this.disable("screen");
   }
 
-  /** The end of a clip is no choice of the user, so it cancels neither an upload of slides nor an open picker. */
+  #findReturningDeck() {
+    const media = this.#session.state.own.requested_media;
+    // The request that had the slides has ended, and this one belongs to another client.
+    const isOtherRequest = media && !media.includes("screen") && !this.isFloorExpected;
+    return this.isDeckInterrupted && !isOtherRequest ? this.#interruptedDeck : null;
+  }
+
+  /** @param {DeckState | null} deck */
+  async #isDeckOpen(deck) {
+    // The pushed state can be older than a close.
+    const openDeck = await sendCommand("GET", "deck").catch(() => this.#session.state.deck);
+    return isSameDeck(deck, /** @type {DeckState | null} */ (openDeck));
+  }
+
+  /**
+   * The end of a clip is no choice of the user, so it cancels neither an upload of slides nor an open picker.
+   * @returns {Promise<unknown>}
+   */
   async #followScreenEnd() {
     const isUploading = this.#uploadSignal && this.#uploadSignal === this.#starts.get("screen")?.signal;
     if (isUploading) return this.#closeCapture("screen");
     const player = this.clipPlayer;
-    if (player && this.isStarting("screen")) {
-      await this.#session.waitUntil(() => !this.isStarting("screen"), Infinity);
-      if (this.clipPlayer !== player) return;
-    }
-    return this.stopSharing();
+    if (!player) return this.stopSharing();
+    const isPicking = () => this.isStarting("screen") && this.#pickerSignal === this.#starts.get("screen")?.signal;
+    await this.#session.waitUntil(() => !this.isStarting("screen") || isPicking(), Infinity);
+    if (this.clipPlayer !== player) return;
+    if (!isPicking()) return this.stopSharing();
+    // `stopSharing` would cancel the picker, which may stay open for any time.
+    const deck = this.#findReturningDeck();
+    const isDeckOpen = deck !== null && (await this.#isDeckOpen(deck));
+    if (this.clipPlayer !== player) return;
+    if (!isPicking()) return this.#followScreenEnd();
+    if (isDeckOpen) this.selectDeck(deck);
+    else saveSelection("screen", "off");
+    this.#closeCapture("screen", isDeckOpen);
   }
 
   /** @param {DeckState | null} deck Becomes the choice for the screen. */
@@ -322,10 +358,9 @@ export class Sources {
    */
   resumeDeck(deck) {
     return this.#startSource("screen", async (signal) => {
-      // The pushed state can be older than a close.
-      const openDeck = await sendCommand("GET", "deck").catch(() => this.#session.state.deck);
+      const isDeckOpen = await this.#isDeckOpen(deck);
       if (signal.aborted) return false;
-      if (!isSameDeck(deck, /** @type {DeckState | null} */ (openDeck))) {
+      if (!isDeckOpen) {
         await this.disable("screen");
         return false;
       }
@@ -391,8 +426,10 @@ export class Sources {
     // Only the tab of a capture knows whether its end is a mute or a reload.
     if (this.isStarting(kind) || (wasCaptured && !this.#captures.has(kind))) return;
     // The pushed state can be older than this tab's last command.
-    const { requested_media: media } = /** @type {OwnStatus} */ (await sendCommand("GET", "floor"));
+    const { requested_media: media, choices } = /** @type {OwnStatus} */ (await sendCommand("GET", "floor"));
     if (!media || media.includes(kind) || this.isStarting(kind)) return;
+    // A capture that has only lost its connection adds itself again.
+    if (this.#captures.has(kind) && choices.removal_revisions[MEDIA_KINDS.indexOf(kind)] === 0) return;
     if (this.#captures.has(kind)) showNotice(`Another tab or client switched the ${SOURCE_NAMES[kind]} off.`, "info");
     saveSelection(kind, "off");
     this.#closeCapture(kind);
@@ -402,12 +439,15 @@ export class Sources {
    * Changes the sources of the floor request, and returns whether there is one. A tab that
    * adds a source becomes an owner of the request, so that closing another tab does not end it.
    * @param {{add?: MediaKind[], remove?: MediaKind[], mute_screen_sound?: boolean}} change
+   * @param {(own: OwnStatus) => boolean} isCurrent Whether a removal that an outage has delayed still applies.
    */
-  async sendChange(change) {
+  async sendChange(change, isCurrent = () => false) {
     if (!this.isFloorExpected && !this.#session.isFloorRequested) return false;
     const wasFloorExpected = this.isFloorExpected;
     try {
-      await (change.add ? this.sendSources("PATCH", change) : sendCommand("PATCH", "floor", change));
+      await (change.add
+        ? this.sendSources("PATCH", change)
+        : sendWithdrawal(this.#session, "PATCH", change, isCurrent));
       if (change.add && !wasFloorExpected) this.isFloorExpected = true;
       return true;
     } catch (error) {

@@ -2,7 +2,7 @@
 
 import { findElement, setPressed, setText } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { DeckPosition } from "./deck.js";
+import { DeckPosition, isGuestDeck, setGuestDeck } from "./deck.js";
 import { PageImages } from "./page-images.js";
 import { drawPlaceholder } from "./placeholder.js";
 import { Thumbnails } from "./thumbnails.js";
@@ -63,10 +63,11 @@ export class DeckTools {
     const isOtherSpeaker = (this.#stage.speaker ?? this.#stage.selection.awaitedSpeaker)?.isOwn === false;
     this.#isBrowsing =
       isOtherSpeaker && (this.#isBrowsing || document.querySelector("#history-tools.not-live") !== null);
-    findElement("#slide-tools").toggleAttribute(
-      "data-ignores-keys",
-      this.#isBrowsing || (isOtherSpeaker && !this.#session.isPresenting),
-    );
+    if (this.#session.isPresenting) setGuestDeck(false);
+    const ignoresKeys = this.#isBrowsing || (isOtherSpeaker && !this.#session.isPresenting && !isGuestDeck());
+    for (const control of document.querySelectorAll("#slide-tools > :not(#show-thumbnails)")) {
+      control.toggleAttribute("data-ignores-keys", ignoresKeys);
+    }
     findElement("#paused-deck").hidden = !deck?.is_uploaded || shownDeck !== null;
     setText("#paused-deck-name", deck ? `${deck.name}, slide ${page} of ${deck.page_count}` : "");
     setText("#slide-position", deck ? `Slide ${page} of ${deck.page_count}` : "");

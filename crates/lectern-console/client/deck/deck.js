@@ -8,6 +8,15 @@ const MAX_DECK_MIB = 256;
 const CONVERTED_TYPES = ["image/avif", "image/heic", "image/heif"];
 /** The pushed state shows an accepted turn within this time. */
 const STATE_DELAY_MS = 1000;
+/** Holds whether this tab's user has chosen the deck since the station last presented. */
+const GUEST_DECK_KEY = "deck.is_chosen_as_guest";
+
+export const isGuestDeck = () => sessionStorage.getItem(GUEST_DECK_KEY) === "true";
+
+/** @param {boolean} isChosenAsGuest */
+export function setGuestDeck(isChosenAsGuest) {
+  sessionStorage.setItem(GUEST_DECK_KEY, String(isChosenAsGuest));
+}
 
 /** @param {File} file */
 async function convertImage(file) {

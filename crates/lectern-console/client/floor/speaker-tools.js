@@ -2,7 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { DEFAULT_DEVICE, STATION_INPUT } from "../capture/devices.js";
-import { listDroppedFiles } from "../deck/deck.js";
+import { listDroppedFiles, setGuestDeck } from "../deck/deck.js";
 import { findElement, setPressed, setText } from "../dom.js";
 import { explainFloor } from "../explanations.js";
 import { isSignalLost } from "../freshness.js";
@@ -30,7 +30,7 @@ export class SpeakerTools {
     findElement("#camera").onclick = () => sources.toggle("video");
     findElement("#present").onclick = () =>
       session.state.own.presenter === "idle" ? floor.request(true) : sendCommand("DELETE", "presenter");
-    findElement("#resume-deck").onclick = () => this.#presentScreen(sources.resumeDeck(session.state.deck));
+    findElement("#resume-deck").onclick = () => this.#presentDeck(sources.resumeDeck(session.state.deck));
     findElement("#close-deck").onclick = () => sendCommand("DELETE", "deck");
     const screenActions = {
       display: () => this.#presentScreen(sources.enable("screen", DEFAULT_DEVICE)),
@@ -104,7 +104,13 @@ export class SpeakerTools {
       clearTimeout(timer);
       withdrawNotice(SLOW_UPLOAD_NOTICE);
     };
-    await this.#presentScreen(this.#sources.openDeck(files).finally(endNotice));
+    await this.#presentDeck(this.#sources.openDeck(files).finally(endNotice));
+  }
+
+  /** @param {Promise<boolean>} deckStart The deck gets the slide keys, even while another station presents. */
+  async #presentDeck(deckStart) {
+    if (await deckStart) setGuestDeck(true);
+    await this.#presentScreen(deckStart);
   }
 
   /** @param {File} file */

@@ -6,7 +6,7 @@
  * `COMMIT_DELAY_MS`, and is cancelled if it turns out to begin a word. `data-shortcut` changes that:
  * an `immediate` shortcut is harmless and does not wait, and an `isolated` one, which changes what is
  * on air, also needs that interval without another character before it. A digit that is not part of a
- * word goes to the field with `data-digits`. The controls inside an element with `data-ignores-keys` have no keys.
+ * word goes to the field with `data-digits`. A control with `data-ignores-keys` has no keys.
  */
 
 import { createElement, findElement } from "../dom.js";

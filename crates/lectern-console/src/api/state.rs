@@ -59,6 +59,9 @@ pub struct StateResponse {
     pub slot_reserved: bool,
     /// Whether the last presenter has ended the seminar.
     pub seminar_ended: bool,
+    /// A former presenter that was heard to have ended a seminar, even if this station missed its turn.
+    #[serde(default)]
+    pub ending_grant: Option<GrantText>,
     /// The current poll.
     pub poll: Option<PollResponse>,
     /// The polls during which this station presented, oldest first.
@@ -211,6 +214,9 @@ pub struct OwnStatus {
     /// Whether the screen's sound is off air until the floor request has `audio`.
     #[serde(default)]
     pub screen_sound_muted: bool,
+    /// Changes with the content that `--screen-input` or `PUT /api/screen` names, and not with the process.
+    #[serde(default)]
+    pub screen_content_id: u32,
     /// The request and its sources as users last chose them.
     #[serde(default)]
     pub choices: SourceChoices,
@@ -266,6 +272,7 @@ impl StateResponse {
             called_question: state.chair.called_id.map(QuestionIdText),
             slot_reserved: state.chair.floor_policy.is_slot_reserved,
             seminar_ended: state.seminar.is_closed,
+            ending_grant: station.find_ending_grant().map(GrantText),
             poll: state.poll.as_deref().map(Into::into),
             poll_records: Vec::from_iter(
                 state.poll_records.iter().map(|record| (&**record).into()),
@@ -296,6 +303,7 @@ impl StateResponse {
                 configured_inputs: info.configured_inputs,
                 captured_media: station.get_captured_media(),
                 screen_sound_muted: station.is_screen_sound_muted(),
+                screen_content_id: station.get_screen_content_id(),
                 choices,
                 earlier_choices,
                 media_rates: status.media_rates,

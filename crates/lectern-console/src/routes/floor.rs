@@ -84,6 +84,10 @@ async fn request_floor(
     // A request that a countdown ended has left its owners behind.
     if station.get_requested_media().is_none() {
         lease.clear();
+        // A console repeats a request with `add`, so this one is its user's new choice.
+        if query.client_id.is_some() && request.add.is_none() {
+            station.supersede_earlier_request();
+        }
     }
     station.update_floor_request(request.mute_screen_sound, request.captured, select_media)?;
     add_lease_owner(station, &lease, query.client_id);

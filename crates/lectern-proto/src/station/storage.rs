@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_session::ControlPacket;
 use lectern_state::WriteProgress;
-use lectern_types::LocalTime;
+use lectern_types::{GrantId, LocalTime};
 use lectern_wire::ParseError;
 use lectern_wire::control::{is_user_release, mark_ending_release, mark_unattended_release};
 
@@ -70,6 +70,11 @@ impl Station {
     /// Returns how far the writes have come.
     pub fn get_write_progress(&self) -> WriteProgress {
         self.state.get_write_progress()
+    }
+
+    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
+    pub fn find_ending_grant(&self) -> Option<GrantId> {
+        self.state.find_ending_grant()
     }
 
     /// Marks the coming release of the current grant as no decision of a user, as in a shutdown.

@@ -39,10 +39,18 @@ impl SoftState {
 
     /// Handles a release of `grant` that says so, after the floor view that shows it.
     pub fn handle_ending_release(&mut self, now: LocalTime, grant: GrantId) {
+        self.released_ending_grant = Some(grant);
         if self.has_missed_end(grant) {
             self.seminar.apply_missed_end();
             self.update_derived_state(now);
         }
+    }
+
+    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
+    pub fn find_ending_grant(&self) -> Option<GrantId> {
+        (self.get_reports().into_iter().flatten())
+            .find_map(|(grant, report)| report.has_ended_seminar.then_some(grant))
+            .or(self.released_ending_grant)
     }
 
     /// Returns whether `grant` was the last presenter of the running seminar. It may have left before its next summary.

@@ -59,6 +59,8 @@ pub struct SoftState {
     has_entered_description: bool,
     /// The own grant under which the user ended the seminar, unless this station has presented another since.
     ending_grant: Option<GrantId>,
+    /// The grant of the newest release that said that its user had ended a seminar.
+    released_ending_grant: Option<GrantId>,
     /// The wall time of the stored state, if that was merged as unexpired.
     unexpired_write_time_s: Option<u32>,
     /// The nonce of the presenter whose queue an earlier process stored.
@@ -111,6 +113,7 @@ impl SoftState {
             has_restored_state: false,
             has_entered_description: false,
             ending_grant: None,
+            released_ending_grant: None,
             unexpired_write_time_s: None,
             restored_author_nonce: None,
             storage: Storage::default(),
