@@ -19,4 +19,7 @@ Each grant of such a presenter now gives the seminar a derived ID. Whoever names
 `campus_with_a_fast_clock_obeys_the_end_after_an_old_presenter` and `campus_with_a_fast_clock_follows_the_expiry_after_an_old_presenter` failed before.
 
 A model on real stations then showed that one grant can span two seminars with one derived ID, so that the first one's end deleted the second. A repeated end and an ended predecessor therefore still use the ranks:
-`repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant`. A campus with a fast clock that misses both the successor's turn and its end can thus still bring its entries into the next seminar.
+`repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant`.
+
+A campus with a fast clock that missed both the successor's turn and its end thus brought its entries into the next seminar. The summary dates that end on the clock of its packets, so the campus now drops its rank if the end follows the last summary that it heard:
+`campus_with_a_fast_clock_follows_an_end_that_it_missed_after_an_old_presenter` failed before. A restart loses that time: `known_issue_restarted_campus_with_a_fast_clock_misses_the_end_after_an_old_presenter`.

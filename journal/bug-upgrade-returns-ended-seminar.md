@@ -15,5 +15,11 @@ Any other keeps rank 0: its write time would outrank an end under an upgraded pr
 
 **A regression of the title's rank**, from the same model: the title of such a file had rank 0, so any older one replaced it. It now ranks at the file's last presenter: `title_of_a_file_outranks_one_from_before_its_write`.
 
-**Open.** A file of 0.4.0 has no rank for its title, which therefore ranks at its last presenter's time. A model on real stations showed that it then outranks a release, or a correction early in an outage:
-`known_issue_title_of_a_file_of_0_4_0_outranks_a_later_release`. With rank 0, an upgraded presenter's correct title yielded to a replaced one at every station.
+**A regression of that**, from a model on real stations: the title then outranked a later release, and a correction early in an outage. A station names its presenter for about 5 s of an outage, and a clearing has the rank of the title's entry.
+The rank is now 10 s lower if the presenter fell silent, and the title yields to any clearing until a presenter has ranked it.
+`title_of_a_file_yields_to_a_later_release` and `title_of_a_file_yields_to_a_correction_from_before_its_outage_was_detected` failed before.
+
+**Options.** With rank 0, an upgraded presenter's correct title yielded to a replaced one at every station. Ranking a clearing at the time of the release would let any campus's fast clock erase later titles, also without an upgrade. That was reasoned, and not built.
+
+**Cost.** A clearing has no time on air, so an earlier one wins too: `known_issue_title_of_a_file_of_0_4_0_yields_to_an_earlier_release`. That takes a presenter that missed a whole turn, a crash of that turn's presenter, and an upgrade of every
+campus that has the title. The old bug took one upgrade during a release, so the fix stays.

@@ -9,6 +9,8 @@ use lectern_wire::state::Vacancy;
 pub(crate) const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time without any speaker that ends a seminar whose presenter left on purpose.
 pub(crate) const END_TIMEOUT: Duration = Duration::from_secs(45);
+/// The time after a presenter's last summary within which a running station stops naming it.
+pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
 
 /// Why a seminar has ended without its presenter's command having been heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,6 +24,8 @@ pub(crate) struct Replies {
     pub evicted_ids: Vec<QuestionId>,
     /// The list of another station that presents, once it is known.
     announced_replies: Option<Arc<[Reply]>>,
+    /// The questions whose replies the last known list lacked. It counts while `announced_replies` is `None`.
+    pub last_orphan_ids: Vec<QuestionId>,
     /// The removals that this station announces as the presenter, because a station lacked them.
     announced_removed_ids: Vec<QuestionId>,
 }
@@ -43,6 +45,7 @@ impl Replies {
             _ => Some(Arc::default()),
         };
         if self.announced_replies != announced_replies {
+            self.last_orphan_ids = self.list_orphan_ids();
             self.announced_replies = announced_replies.clone();
             // A stale presenter's list starts with replies that are older than all of the own ones.
             let announced_replies = announced_replies.unwrap_or_default();
@@ -53,7 +56,7 @@ impl Replies {
     }
 
     pub(crate) fn start_presenting(&mut self) {
-        self.announced_replies = None;
+        (self.announced_replies, self.last_orphan_ids) = Default::default();
     }
 
     /// Adds replies from a disk or from an expired seminar.
@@ -112,17 +115,27 @@ impl Replies {
         orphans.count() + self.iter_stale_ids().count()
     }
 
-    /// Returns the removals that the presenter lacks, or else the newest consecutive replies that it lacks.
-    pub(crate) fn get_changes(&self) -> ReplyChanges {
+    /// Lists the removals that the presenter lacks, or else the replies that it lacks in runs, newest first.
+    pub(crate) fn iter_changes(&self) -> impl Iterator<Item = ReplyChanges> {
         let removed_ids = self.announced_removed_ids.iter().copied();
         let removed_ids = Vec::from_iter(removed_ids.chain(self.iter_stale_ids()));
-        let last_index = self.replies.iter().rposition(|reply| self.is_orphan(reply));
-        let Some(last_index) = last_index.filter(|_| removed_ids.is_empty()) else {
-            return ReplyChanges {
-                removed_ids,
-                ..Default::default()
-            };
-        };
+        let mut end_index = self.replies.len() * usize::from(removed_ids.is_empty());
+        let removals = (!removed_ids.is_empty()).then(|| ReplyChanges {
+            removed_ids,
+            ..Default::default()
+        });
+        let runs = std::iter::from_fn(move || {
+            let mut older_replies = self.replies[..end_index].iter();
+            let last_index = older_replies.rposition(|reply| self.is_orphan(reply))?;
+            let changes = self.build_run(last_index);
+            end_index = last_index + 1 - changes.replies.len();
+            Some(changes)
+        });
+        removals.into_iter().chain(runs)
+    }
+
+    /// Returns the consecutive orphans up to `last_index` that fit one body.
+    fn build_run(&self, last_index: usize) -> ReplyChanges {
         let (older_replies, newer_replies) = self.replies.split_at(last_index + 1);
         let orphans = older_replies.iter().rev();
         let mut orphans = orphans.take_while(|reply| self.is_orphan(reply)).peekable();
@@ -132,7 +145,7 @@ impl Replies {
         ReplyChanges {
             replies: older_replies[older_replies.len() - chunk.len().max(1)..].into(),
             next_id: newer_replies.first().map(|reply| reply.question.id),
-            removed_ids,
+            removed_ids: Vec::new(),
         }
     }
 
@@ -149,8 +162,17 @@ impl Replies {
         self.evicted_ids = ids;
     }
 
+    /// Lists the questions whose replies the last known list of a presenter lacks, also from before a restart.
+    pub(crate) fn list_orphan_ids(&self) -> Vec<QuestionId> {
+        let orphans = (self.replies.iter()).filter(|reply| match self.announced_replies {
+            Some(_) => self.is_orphan(reply),
+            None => self.last_orphan_ids.contains(&reply.question.id),
+        });
+        orphans.map(|reply| reply.question.id).collect()
+    }
+
     /// Returns whether the last presenter's list is known to lack `reply`.
-    pub(crate) fn is_orphan(&self, reply: &Reply) -> bool {
+    fn is_orphan(&self, reply: &Reply) -> bool {
         (self.announced_replies.as_ref()).is_some_and(|list| {
             list.iter()
                 .all(|other| other.question.id != reply.question.id)

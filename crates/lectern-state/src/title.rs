@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use lectern_types::GrantId;
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_wire::state::{Item, ItemKind, TitleOffer, TitleOrder};
+use lectern_types::{GrantId, SeminarId};
+use lectern_wire::state::{EndedTitle, Item, ItemKind, TitleOffer, TitleOrder};
 
 use crate::collector::Announcement;
 
@@ -22,6 +22,10 @@ pub(crate) struct Title {
     pub is_deleted: bool,
     /// Whether `text` is empty after a release that is known to have left no speaker. A deletion may precede that.
     pub is_cleared: bool,
+    /// Whether `text` is from a file of release 0.4.0, so that `rank` is a time at which it was shown.
+    pub is_migrated: bool,
+    /// The last title whose seminar a user ended, until a presenter enters it again.
+    pub ended_title: Option<EndedTitle>,
     /// The presenter of release 0.4.0 that last announced a title.
     titled_grant: Option<GrantId>,
     /// Whether this station changed the title and has presented ever since.
@@ -46,7 +50,7 @@ impl Title {
 
     /// Applies the own `description` once, and returns the title to announce beside that.
     pub(crate) fn update_as_presenter(&mut self, description: &str, unix_time_s: u32) -> Arc<str> {
-        self.stale_checksum = None;
+        (self.stale_checksum, self.is_migrated) = (None, false);
         let own_title = extract_title(description);
         if !description.is_empty()
             && self.applied_own_title.replace(own_title.clone()).as_ref() != Some(&own_title)
@@ -67,6 +71,39 @@ impl Title {
         (self.is_new, self.is_deleted, self.stale_checksum) = (false, false, None);
         self.is_cleared = false;
         self.clear_text()
+    }
+
+    /// Records that a user has ended the seminar with `seminar_ids`.
+    pub(crate) fn record_end(&mut self, seminar_ids: impl Iterator<Item = SeminarId>) {
+        if !self.text.is_empty() {
+            self.ended_title = Some(EndedTitle {
+                seminar_ids: seminar_ids.collect(),
+                checksum: TitleOffer::compute_checksum(&self.text),
+                rank: self.rank,
+            });
+        }
+    }
+
+    /// Deletes the presenter's `title` if a station that missed the end of its seminar has returned it.
+    fn delete_ended_title(&mut self, title: &str, announcement: &Announcement, may_offer: bool) {
+        let directives = &announcement.summary.directives;
+        let Some(ended) = (self.ended_title.as_ref()).filter(|ended| {
+            !directives.is_ended && ended.checksum == TitleOffer::compute_checksum(title)
+        }) else {
+            return;
+        };
+        let is_inherited = announcement.summary.has_item[ItemKind::Title as usize];
+        let is_returned = is_inherited
+            && !directives.is_title_new
+            && (directives.title_order).is_some_and(|order| order.rank <= ended.rank);
+        let is_continued = directives.seminar.is_some_and(|tag| {
+            (ended.seminar_ids.iter()).any(|&id| id == tag.id || Some(id) == tag.continued_id)
+        });
+        if !is_returned {
+            self.ended_title = None;
+        } else if is_continued && may_offer && (self.text.is_empty() || *self.text == *title) {
+            self.replace_text(Arc::default(), ended.rank.saturating_add(1));
+        }
     }
 
     /// Clears the title at a release that is known to have left no speaker.
@@ -118,9 +155,12 @@ impl Title {
         };
         let directives = &announcement.summary.directives;
         let order = directives.title_order;
-        if order.is_some_and(|order| order.is_cleared && order.rank >= self.rank) {
+        // A clearing has the rank of the title's entry, which precedes any time at which that was shown.
+        let is_migrated = self.is_migrated;
+        if order.is_some_and(|order| order.is_cleared && (order.rank >= self.rank || is_migrated)) {
             self.clear_text();
         }
+        self.delete_ended_title(&title, announcement, may_offer);
         // Release 0.4.0 marks no deletion, but a presenter forgets no title under one grant.
         let has_announced_title = self.titled_grant == Some(grant);
         if directives.lineage.is_none() && !title.is_empty() {
@@ -148,6 +188,7 @@ impl Title {
             self.rank = (self.rank * u32::from(may_offer)).max(order.rank);
             self.is_deleted |= self.text.is_empty() && !order.is_cleared;
             self.is_cleared = order.is_cleared && !self.is_deleted;
+            self.is_migrated = false;
         }
     }
 
@@ -182,7 +223,7 @@ impl Title {
         let had_title = self.is_known() || self.is_cleared || self.cleared_checksum.is_some();
         let is_replacement = had_title && self.text != text;
         self.rank = (self.rank.saturating_add(is_replacement.into())).max(min_rank);
-        (self.is_deleted, self.is_cleared) = (text.is_empty(), false);
+        (self.is_deleted, self.is_cleared, self.is_migrated) = (text.is_empty(), false, false);
         let old_text = std::mem::replace(&mut self.text, text);
         let [old_checksum, new_checksum] =
             [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));

@@ -218,19 +218,57 @@ fn holder_s_end_removes_nothing_of_a_later_seminar_at_a_restarted_campus() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the presenter has started a seminar")]
-fn known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one() {
+/// Returns a network whose lecturer is off since its end, and whose campus has missed the successor's.
+fn miss_later_end() -> Network {
     let mut network = Network::start();
     network.run_chair_command(LECTURER, SetSeminarEnded(true));
     network.stop_station(LECTURER);
     network.take_role(SUCCESSOR);
+    network.run_command(SUCCESSOR, Command::SetDescription("Optics".into()));
     network.ask_question(CAMPUS, "Why?");
     network.hosts[CAMPUS].is_downlink_cut = true;
     network.run_chair_command(SUCCESSOR, SetSeminarEnded(true));
     network.run_command(SUCCESSOR, Command::ReleaseFloor);
     network.advance_s(10);
     network.hosts[CAMPUS].is_downlink_cut = false;
+    network
+}
+
+#[test]
+fn station_that_heard_a_later_end_removes_its_returned_title() {
+    for is_restarted in [false, true] {
+        let mut network = miss_later_end();
+        if is_restarted {
+            network.start_station(SUCCESSOR);
+            network.request_floor(SUCCESSOR);
+        }
+        network.start_station(LECTURER);
+        network.take_role(LECTURER);
+        network.advance_s(25);
+        network.assert_shown(&[], &[], None);
+        network.assert_title("");
+    }
+}
+
+#[test]
+fn title_of_an_ended_seminar_stays_if_a_presenter_enters_it_again() {
+    let mut network = miss_later_end();
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(25);
+    network.hosts[SUCCESSOR].is_downlink_cut = true;
+    network.run_command(LECTURER, Command::SetDescription("Optics".into()));
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(WITNESS);
+    network.hosts[SUCCESSOR].is_downlink_cut = false;
+    network.advance_s(25);
+    network.assert_title("Optics");
+}
+
+#[test]
+#[should_panic(expected = "the presenter has started a seminar")]
+fn known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one() {
+    let mut network = miss_later_end();
     network.start_station(LECTURER);
     network.take_role(LECTURER);
     network.advance_s(15);

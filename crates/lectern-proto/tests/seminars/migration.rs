@@ -1,6 +1,7 @@
 //! State files that release 0.4.0 wrote.
 
 use lectern_types::*;
+use lectern_wire::state::{StoredState, Vacancy};
 
 use crate::network::*;
 
@@ -108,21 +109,79 @@ fn title_of_a_file_outranks_one_from_before_its_write() {
     network.assert_title("Optics");
 }
 
-/// The file has no rank, and the time of its last presenter exceeds the rank of the clearing.
+/// Stops the campus, and gives it a file of 0.4.0 with the title "Optics" and `vacancy`.
+fn stop_old_campus(network: &mut Network, vacancy: Option<Vacancy>) {
+    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
+    let state = StoredState {
+        vacancy,
+        ..StoredState::parse(content).unwrap()
+    };
+    network.hosts[CAMPUS].disk = Some((state.to_bytes(), network.now));
+    network.stop_station(CAMPUS);
+}
+
+/// Asserts that every station shows `expected`, both before and after the campus uses the channel.
+#[track_caller]
+fn assert_title_after_upgrade(network: &mut Network, expected: &str) {
+    network.start_station(CAMPUS);
+    network.advance_s(10);
+    network.assert_title(expected);
+    network.ask_question(CAMPUS, "Unsent?");
+    network.advance_s(10);
+    network.assert_title(expected);
+}
+
 #[test]
-#[should_panic(expected = "the cleared title has returned")]
-fn known_issue_title_of_a_file_of_0_4_0_outranks_a_later_release() {
+fn title_of_a_file_yields_to_a_later_release() {
+    for is_restarted in [false, true] {
+        let mut network = Network::start();
+        network.run_command(LECTURER, Command::SetDescription("Optics".into()));
+        stop_old_campus(&mut network, None);
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        if is_restarted {
+            network.start_station(CAMPUS);
+            network.advance_s(1);
+            network.stop_station(CAMPUS);
+        }
+        network.take_role(SUCCESSOR);
+        assert_title_after_upgrade(&mut network, "");
+    }
+}
+
+#[test]
+fn title_of_a_file_yields_to_a_correction_from_before_its_outage_was_detected() {
     let mut network = Network::start();
     network.run_command(LECTURER, Command::SetDescription("Optics".into()));
-    network.stop_station(CAMPUS);
-    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
-    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
-    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.run_command(LECTURER, Command::SetDescription("Acoustics".into()));
+    while network.hosts[CAMPUS].floor.presenter.is_some() {
+        network.advance_ms(100);
+    }
+    stop_old_campus(&mut network, Some(Vacancy::default()));
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.run_command(LECTURER, Command::ReleasePresenter);
     network.take_role(SUCCESSOR);
-    network.assert_title("");
+    assert_title_after_upgrade(&mut network, "Acoustics");
+}
+
+/// The successor heard a release and missed the next turn. It announces the same as if the release had followed that turn.
+#[test]
+#[should_panic(expected = "the later title is lost")]
+fn known_issue_title_of_a_file_of_0_4_0_yields_to_an_earlier_release() {
+    let mut network = Network::start();
+    network.run_command(LECTURER, Command::SetDescription("Acoustics".into()));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.hosts[SUCCESSOR].is_downlink_cut = true;
+    network.take_role(WITNESS);
+    network.run_command(WITNESS, Command::SetDescription("Optics".into()));
+    stop_old_campus(&mut network, None);
+    network.stop_station(WITNESS);
+    network.stop_station(LECTURER);
+    network.hosts[SUCCESSOR].is_downlink_cut = false;
+    network.take_role(SUCCESSOR);
     network.start_station(CAMPUS);
     network.ask_question(CAMPUS, "Unsent?");
     network.advance_s(10);
     let title = &network.hosts[SUCCESSOR].view.title;
-    assert!(&**title != "Optics", "the cleared title has returned");
+    assert!(&**title == "Optics", "the later title is lost");
 }

@@ -379,3 +379,24 @@ fn restarted_presenter_closes_a_question_from_before_the_end() {
 fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter() {
     assert_question_from_before_the_end_is_closed(|network| network.reboot_station(LECTURER));
 }
+
+#[test]
+fn twenty_long_replies_return_within_25_s_after_a_lost_disk() {
+    let mut network = Network::start();
+    for index in 0..20 {
+        network.ask_question(CAMPUS, &format!("{index:.<500}"));
+        let id = network.hosts[LECTURER].view.questions[0].id;
+        let command = ChairCommand::ReplyToQuestion(id, format!("{index:,<500}"));
+        network.run_chair_command(LECTURER, command);
+    }
+    network.advance_s(25);
+    let replies = network.hosts[LECTURER].view.replies.clone();
+    assert_eq!(replies.len(), 20);
+    network.stop_station(LECTURER);
+    network.hosts[LECTURER].disk = None;
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(23);
+    assert_eq!(network.hosts[LECTURER].view.replies.len(), 20);
+    assert!(network.hosts[LECTURER].view.replies == replies);
+}

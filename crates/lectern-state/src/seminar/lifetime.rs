@@ -55,6 +55,9 @@ impl Seminar {
         self.questions.dismiss_all_questions();
         self.replies.remove_all_replies();
         self.polls.remove_poll();
+        if !self.is_ended {
+            self.title.record_end(self.identity.iter_ids());
+        }
         self.undo_history = UndoHistory::default();
         self.chair.directives.is_slot_reserved = false;
         (self.is_ended, self.identity.ended_id) = (true, self.identity.get_id());

@@ -4,7 +4,7 @@ use lectern_types::QuestionStatus;
 use lectern_wire::state::{ExpiredSeminar, Item, StoredSeminar, StoredState};
 
 use super::Seminar;
-use crate::expiry::{END_TIMEOUT, Expiry};
+use crate::expiry::{END_TIMEOUT, Expiry, MAX_DETECTION_DELAY};
 use crate::identity::Succession;
 
 impl Seminar {
@@ -27,6 +27,8 @@ impl Seminar {
             question_ages: Vec::new(),
             queue_author_nonce: None,
             presenter_nonce: None,
+            ended_title: self.title.ended_title.clone(),
+            orphaned_reply_ids: self.replies.list_orphan_ids(),
             seminar: Some(StoredSeminar {
                 identity: self.identity.current,
                 merged_ids: self.identity.merged_ids.clone(),
@@ -40,6 +42,7 @@ impl Seminar {
                 title_rank: self.title.rank,
                 is_title_deleted: self.title.is_deleted,
                 is_title_cleared: self.title.is_cleared,
+                is_title_migrated: self.title.is_migrated,
                 is_rank_assumed: self.identity.is_rank_assumed,
                 evicted_reply_ids: self.replies.evicted_ids.clone(),
                 timed_out_seminar: (self.identity.timed_out_seminar)
@@ -68,9 +71,15 @@ impl Seminar {
         (lineage.rank, lineage.predecessor) = (presenter_time_s * u32::from(is_left), None);
         let own_questions = questions.own_questions.iter();
         let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
+        // A station names its presenter for the first seconds of an outage, which may hide a correction.
+        let is_silence_detected =
+            state.vacancy.is_some() && !is_left && state.presenter_nonce.is_none();
+        let detection_delay_s =
+            u32::from(is_silence_detected) * MAX_DETECTION_DELAY.as_secs() as u32;
         StoredSeminar {
             identity: Some((tag, lineage)),
-            title_rank: presenter_time_s,
+            title_rank: presenter_time_s.saturating_sub(detection_delay_s),
+            is_title_migrated: true,
             expired: ExpiredSeminar {
                 ids: Vec::from_iter(is_expired.then_some(tag.id)),
                 ..Default::default()
@@ -161,6 +170,9 @@ impl Seminar {
         (seminar.title.rank, seminar.title.is_deleted) =
             (stored.title_rank, stored.is_title_deleted);
         seminar.title.is_cleared = stored.is_title_cleared;
+        seminar.title.is_migrated = stored.is_title_migrated;
+        seminar.title.ended_title = state.ended_title;
+        seminar.replies.last_orphan_ids = state.orphaned_reply_ids;
         for item in state.items {
             match item {
                 Item::Title(title) => seminar.title.text = title,
@@ -202,6 +214,7 @@ impl Seminar {
         self.polls.restore_polls(stored.polls.build_stored_polls());
         self.replies.remove_replies(&stored.replies.removed_ids);
         self.replies.restore_replies(&stored.replies.replies);
+        (self.replies.last_orphan_ids).extend(stored.replies.last_orphan_ids);
         if self.replies.evicted_ids.is_empty() {
             self.replies.evicted_ids = stored.replies.evicted_ids;
         }
@@ -213,6 +226,8 @@ impl Seminar {
         // A presenter that this process has heard may have had a later title.
         self.title.is_cleared |=
             stored.title.is_cleared && self.queue_author.is_none() && self.title.text.is_empty();
+        self.title.is_migrated |= stored.title.is_migrated && !self.title.is_known();
+        self.title.ended_title = self.title.ended_title.take().or(stored.title.ended_title);
         self.restore_title(stored.title.text);
         self.chair.directives.is_slot_reserved |=
             stored.chair.directives.is_slot_reserved && !self.chair.is_reservation_entered;

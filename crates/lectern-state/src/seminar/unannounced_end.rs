@@ -43,11 +43,12 @@ impl InheritedEntries {
 impl Seminar {
     pub(super) fn list_inherited_entries(&self, seminar_id: SeminarId) -> InheritedEntries {
         // A presenter that has missed a reply can have its question's dismissal from a campus.
-        let replies = (self.replies.replies.iter()).filter(|reply| !self.replies.is_orphan(reply));
+        let orphan_ids = self.replies.list_orphan_ids();
+        let reply_ids = self.replies.replies.iter().map(|reply| reply.question.id);
         InheritedEntries {
             seminar_id,
             question_ids: list_ids(&self.questions.queue().questions),
-            reply_ids: replies.map(|reply| reply.question.id).collect(),
+            reply_ids: reply_ids.filter(|id| !orphan_ids.contains(id)).collect(),
             poll_id: self.polls.get_shown_poll().map(|poll| poll.id),
         }
     }

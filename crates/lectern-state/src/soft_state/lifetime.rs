@@ -7,11 +7,9 @@ use lectern_wire::WireTime;
 use lectern_wire::state::Directives;
 
 use super::SoftState;
-use crate::expiry::{END_TIMEOUT, Expiry, PRESENTER_TIMEOUT};
+use crate::expiry::{END_TIMEOUT, Expiry, MAX_DETECTION_DELAY, PRESENTER_TIMEOUT};
 use crate::packet_times::{DELAY_MARGIN, PacketTimes};
 
-/// The time after a presenter's last summary within which a running station stops naming it.
-const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
 /// The age of a presenter's last summary from which an outage may have hidden the start of another seminar.
 const MAX_SUMMARY_AGE: Duration = Duration::from_millis(500);
 
@@ -213,6 +211,20 @@ impl SoftState {
     ) -> Option<WireTime> {
         let (id, time) = self.end_time?;
         (find_ended_id(directives)? == id && now - time < PRESENTER_TIMEOUT).then(|| time.into())
+    }
+
+    /// Discards a rank from the own wall clock if `directives` date the end of that seminar after its last summary.
+    pub(super) fn discard_assumed_rank(&mut self, times: PacketTimes, directives: &Directives) {
+        let identity = &mut self.seminar.identity;
+        if let Some((id, running_time)) = self.running_time
+            && find_ended_id(directives) == Some(id)
+            && identity.is_derived_id(id)
+            && let Some(end_time) = (directives.end_time).and_then(|time| times.convert_time(time))
+            && end_time - DELAY_MARGIN > running_time
+            && let Some((_, lineage)) = &mut identity.current
+        {
+            lineage.rank = 0;
+        }
     }
 
     /// Closes the waiting questions that were asked before the announced end, and makes the others

@@ -189,6 +189,7 @@ impl SoftState {
                 .polls
                 .opening
                 .handle_summary(grant, times, directives);
+            self.discard_assumed_rank(times, directives);
         }
         let collector = &mut self.collectors[grant.slot.index()];
         collector.take_if(|collector| collector.grant != grant);

@@ -2,7 +2,7 @@
 
 use lectern_types::{LocalTime, Question};
 use lectern_wire::ParseError;
-use lectern_wire::state::{Item, QuestionList};
+use lectern_wire::state::{Item, QuestionList, ReplyChanges};
 
 use super::SoftState;
 use crate::seminar::StaleEnd;
@@ -47,6 +47,8 @@ impl SoftState {
             let answers = answers.map(|answers| Item::PollSubmission(Some(answers)));
             items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
             items.extend(split_questions(questions).take(MAX_RELAYED_BODY_COUNT));
+            let replies = self.iter_reply_changes().skip(1).map(Item::ReplyChanges);
+            items.extend(replies.take(MAX_RELAYED_BODY_COUNT));
         }
         // The presenter needs only the tag and the rank.
         if self.seminar.stale_end.is_some() {
@@ -109,18 +111,28 @@ impl SoftState {
             && self.seminar.stale_end != Some(StaleEnd::Original)
     }
 
+    /// Returns whether the presenter takes replies and titles.
+    fn may_return_texts(&self) -> bool {
+        self.seminar.directives.lineage.is_some() && !self.seminar.is_over
+    }
+
+    fn iter_reply_changes(&self) -> impl Iterator<Item = ReplyChanges> {
+        (self.seminar.replies.iter_changes()).take_while(|_| self.may_return_texts())
+    }
+
     fn build_submissions(&self, questions: QuestionList) -> [Item; 5] {
         let (seminar, polls) = (&self.seminar, &self.seminar.polls);
-        let is_returned = seminar.directives.lineage.is_some() && !seminar.is_over;
         [
             Item::Submissions(questions),
             Item::PollOffer(polls.get_offer()),
             Item::PollSubmission(polls.iter_submissions().next()),
-            Item::ReplyChanges(match is_returned {
-                true => seminar.replies.get_changes(),
-                false => Default::default(),
-            }),
-            Item::TitleOffer(seminar.title.get_offer().filter(|_| is_returned)),
+            Item::ReplyChanges(self.iter_reply_changes().next().unwrap_or_default()),
+            Item::TitleOffer(
+                seminar
+                    .title
+                    .get_offer()
+                    .filter(|_| self.may_return_texts()),
+            ),
         ]
     }
 

@@ -20,6 +20,17 @@ fn start_second_seminar() -> Network {
     network
 }
 
+/// Replaces the station `index` by a process that reads its disk.
+fn restart_with_disk(network: &mut Network, index: usize, unix_time_s: u32) {
+    network.stations[index].enable_storage();
+    network.stations[index].keep_seminar(network.now);
+    let content = network.stations[index].poll_write(network.now).unwrap();
+    let mut station = SoftState::new(format!("station-{index}").into(), network.now, 82);
+    station.set_wall_clock(network.now, unix_time_s);
+    (station.restore_state(network.now, &content, Default::default())).unwrap();
+    network.stations[index] = station;
+}
+
 fn restart_campus(network: &mut Network) {
     network.stations[CAMPUS] = SoftState::new("campus".into(), network.now, 77);
     network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
@@ -301,8 +312,8 @@ fn repeated_end_does_not_end_the_next_seminar_of_an_old_presenter_s_grant() {
     assert!(!network.views[CAMPUS].chair.is_ended);
 }
 
-#[test]
-fn old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant() {
+/// Returns a network whose old station has missed the reply to the only question.
+fn miss_reply() -> Network {
     let mut network = Network::new(4);
     network.old_release_index = Some(OLD_PRESENTER);
     (network.stations[0].set_description(network.now, "Optics".into())).unwrap();
@@ -311,13 +322,79 @@ fn old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant() {
     let id = network.views[0].questions[0].id;
     network.run_chair_command(0, ChairCommand::ReplyToQuestion(id, "Yes.".into()));
     network.cut_index = None;
-    for _ in 0..2 {
+    network
+}
+
+/// The old presenter holds two grants, between which the campus restarts `restart_count` times.
+fn assert_missed_reply_stays(restart_count: usize) {
+    let mut network = miss_reply();
+    for restart_count in [0, restart_count] {
+        (0..restart_count).for_each(|_| restart_with_disk(&mut network, CAMPUS, 10));
         network.nonce += 1;
         network.set_floor(&[OLD_PRESENTER, CAMPUS], Some(OLD_PRESENTER));
         network.advance_ms(5000);
         assert!(network.views[OLD_PRESENTER].questions.is_empty());
-        assert_eq!(network.views[CAMPUS].replies.len(), 1);
+        let reply_count = network.views[CAMPUS].replies.len();
+        assert_eq!(reply_count, 1, "the campus hides the reply");
     }
+}
+
+#[test]
+fn old_presenter_that_missed_a_reply_shows_no_end_under_its_next_grant() {
+    assert_missed_reply_stays(0);
+}
+
+#[test]
+fn campus_that_restarts_between_two_old_grants_keeps_a_reply_that_the_first_missed() {
+    assert_missed_reply_stays(2);
+}
+
+/// The campus first hears the old presenter when that has dismissed the question and lacks the reply, as after an end.
+#[test]
+#[should_panic(expected = "the campus hides the reply")]
+fn known_issue_late_campus_hides_a_reply_that_an_old_presenter_missed() {
+    let mut network = miss_reply();
+    network.cut_index = Some(CAMPUS);
+    network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+    network.run_chair_command(OLD_PRESENTER, ChairCommand::ClearQuestions(None));
+    network.cut_index = None;
+    network.advance_ms(10_000);
+    let reply_count = network.views[CAMPUS].replies.len();
+    assert_eq!(reply_count, 1, "the campus hides the reply");
+}
+
+/// The campus's clock is ahead, and it misses the turn and the end of the old presenter's successor.
+fn assert_fast_clock_follows_the_missed_end(is_restarted: bool) {
+    let mut network = start_second_seminar();
+    submit_body(&mut network, OLD_PRESENTER, &build_untagged_body("Why?"));
+    network.stations[CAMPUS].set_wall_clock(network.now, 600);
+    let id = network.views[CAMPUS].seminar.id.unwrap();
+    network.cut_index = Some(CAMPUS);
+    network.set_floor(&[0], Some(0));
+    network.advance_ms(2000);
+    for is_ended in [true, false] {
+        network.run_chair_command(0, ChairCommand::SetSeminarEnded(is_ended));
+    }
+    if is_restarted {
+        restart_with_disk(&mut network, CAMPUS, 605);
+    }
+    network.cut_index = None;
+    network.set_floor(&[0, CAMPUS], Some(0));
+    network.advance_ms(5000);
+    let is_running = network.views[CAMPUS].seminar.is_running(id);
+    assert!(!is_running, "the campus continues the ended seminar");
+    assert!(network.views[0].questions.is_empty());
+}
+
+#[test]
+fn campus_with_a_fast_clock_follows_an_end_that_it_missed_after_an_old_presenter() {
+    assert_fast_clock_follows_the_missed_end(false);
+}
+
+#[test]
+#[should_panic(expected = "the campus continues the ended seminar")]
+fn known_issue_restarted_campus_with_a_fast_clock_misses_the_end_after_an_old_presenter() {
+    assert_fast_clock_follows_the_missed_end(true);
 }
 
 #[test]
@@ -329,14 +406,10 @@ fn lecturer_that_stopped_after_an_old_presenter_s_end_names_it_to_a_campus() {
     network.cut_index = Some(CAMPUS);
     network.advance_ms(3000);
     network.run_chair_command(OLD_PRESENTER, ChairCommand::SetSeminarEnded(true));
-    network.stations[2].enable_storage();
-    network.stations[2].keep_seminar(network.now);
-    let content = network.stations[2].poll_write(network.now).unwrap();
+    let time_s = (network.now.as_micros() / 1_000_000) as u32;
+    restart_with_disk(&mut network, 2, time_s);
     network.set_floor(&[], None);
-    let mut lecturer = SoftState::new("station-2".into(), network.now, 82);
-    lecturer.set_wall_clock(network.now, (network.now.as_micros() / 1_000_000) as u32);
-    (lecturer.restore_state(network.now, &content, Default::default())).unwrap();
-    (network.stations[2], network.cut_index) = (lecturer, None);
+    network.cut_index = None;
     network.nonce += 1;
     network.set_floor(&[2], Some(2));
     network.advance_ms(3000);

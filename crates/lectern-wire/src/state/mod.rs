@@ -19,7 +19,8 @@ pub use item::{
 pub use poll::{Answer, AnswerList, PollOffer, PollSubmission};
 pub use seminar::{Predecessor, ReplyChanges, SeminarLineage, SeminarTag, TitleOffer, TitleOrder};
 pub use stored::{
-    ExpiredSeminar, StoredPoll, StoredPolls, StoredQuestions, StoredSeminar, StoredState, Vacancy,
+    EndedTitle, ExpiredSeminar, StoredPoll, StoredPolls, StoredQuestions, StoredSeminar,
+    StoredState, Vacancy,
 };
 
 use crate::field::{write_field, write_varint};

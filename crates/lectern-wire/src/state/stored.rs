@@ -41,12 +41,15 @@ const END_AGE_FIELD: u8 = 7;
 const SPEAKER_AGE_FIELD: u8 = 8;
 const QUESTION_AGES_FIELD: u8 = 9;
 const QUEUE_AUTHOR_FIELD: u8 = 10;
+const ENDED_TITLE_FIELD: u8 = 11;
+const ORPHANED_REPLIES_FIELD: u8 = 12;
 /// The type of an item's field is this plus its kind.
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const DELETED_TITLE_FLAG: u8 = 1;
 const CLEARED_TITLE_FLAG: u8 = 2;
+const MIGRATED_TITLE_FLAG: u8 = 4;
 const MAX_LIST_LENGTH: usize = u16::MAX as usize;
 
 /// What a station keeps of a seminar. Clones share the large values.
@@ -78,6 +81,21 @@ pub struct StoredState {
     pub presenter_nonce: Option<u64>,
     /// `None` in a file of release 0.4.0.
     pub seminar: Option<StoredSeminar>,
+    /// The last title whose seminar a user ended.
+    pub ended_title: Option<EndedTitle>,
+    /// The questions whose replies the last presenter is known to have lacked.
+    pub orphaned_reply_ids: Vec<QuestionId>,
+}
+
+/// The title of a seminar that a user ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EndedTitle {
+    /// Every ID of that seminar.
+    pub seminar_ids: Vec<SeminarId>,
+    /// The checksum of the title.
+    pub checksum: u32,
+    /// Its rank at the end.
+    pub rank: u32,
 }
 
 /// Which seminar the entries belong to, and what orders them.
@@ -109,6 +127,8 @@ pub struct StoredSeminar {
     pub is_title_deleted: bool,
     /// Whether the station heard the release that cleared the title.
     pub is_title_cleared: bool,
+    /// Whether the title is from a file of release 0.4.0, and no presenter has ranked it since.
+    pub is_title_migrated: bool,
     /// Whether the rank in `identity` is from this station's wall clock, because its presenter named none.
     pub is_rank_assumed: bool,
     /// The seminar that had ended before the 15 minutes ran out, until the next one starts.
@@ -241,6 +261,20 @@ impl StoredState {
         if let Some(nonce) = self.queue_author_nonce {
             write_field(&mut bytes, QUEUE_AUTHOR_FIELD, |value| value.put_u64(nonce));
         }
+        if let Some(title) = &self.ended_title {
+            write_field(&mut bytes, ENDED_TITLE_FIELD, |value| {
+                write_list(value, &title.seminar_ids, |value, &id| {
+                    write_seminar_id(value, id)
+                });
+                value.put_u32(title.checksum);
+                value.put_u32(title.rank);
+            });
+        }
+        if !self.orphaned_reply_ids.is_empty() {
+            write_field(&mut bytes, ORPHANED_REPLIES_FIELD, |value| {
+                write_ids(value, &self.orphaned_reply_ids)
+            });
+        }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
                 value.extend(item.to_bytes())
@@ -281,6 +315,16 @@ impl StoredState {
                     })?
                 }
                 QUEUE_AUTHOR_FIELD => state.queue_author_nonce = Some(value.read_u64()?),
+                ENDED_TITLE_FIELD => {
+                    state.ended_title = Some(EndedTitle {
+                        seminar_ids: read_list(value, MAX_LIST_LENGTH, read_seminar_id)?,
+                        checksum: value.read_u32()?,
+                        rank: value.read_u32()?,
+                    })
+                }
+                ORPHANED_REPLIES_FIELD => {
+                    state.orphaned_reply_ids = read_ids(value, MAX_LIST_LENGTH)?
+                }
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));
@@ -328,7 +372,8 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
     bytes.put_u32(seminar.title_rank);
     bytes.put_u8(
         (u8::from(seminar.is_title_deleted) * DELETED_TITLE_FLAG)
-            | (u8::from(seminar.is_title_cleared) * CLEARED_TITLE_FLAG),
+            | (u8::from(seminar.is_title_cleared) * CLEARED_TITLE_FLAG)
+            | (u8::from(seminar.is_title_migrated) * MIGRATED_TITLE_FLAG),
     );
     bytes.put_u8(seminar.is_rank_assumed.into());
 }
@@ -363,6 +408,7 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         let flags = reader.read_u8()?;
         seminar.is_title_deleted = flags & DELETED_TITLE_FLAG != 0;
         seminar.is_title_cleared = flags & CLEARED_TITLE_FLAG != 0;
+        seminar.is_title_migrated = flags & MIGRATED_TITLE_FLAG != 0;
         seminar.is_rank_assumed = read_flag(reader)?;
     }
     Ok(seminar)
