@@ -186,7 +186,6 @@ impl Station {
             Command::ReleaseFloor => {
                 let grant = self.floor_view.floor_status.grant();
                 self.floor.release_floor(now);
-                self.end_file_request(now);
                 self.defer_presenter_request(now, false);
                 self.set_requested_sources(now, None);
                 let is_attended = !std::mem::take(&mut self.is_release_unattended);
@@ -194,6 +193,7 @@ impl Station {
                     self.user_released_grant = grant.or(self.user_released_grant);
                 }
                 self.apply_floor_view(now);
+                self.end_file_request(now);
                 self.state.forget_interrupted_role(now, is_attended);
             }
             Command::RequestPresenter if self.is_file_only() => {

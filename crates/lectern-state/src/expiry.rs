@@ -23,12 +23,28 @@ pub(crate) enum Expiry {
     EndedAndTimedOut,
 }
 
+/// What the holders of the slots do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ChannelUse {
+    /// Each of them, if any, only sends files.
+    #[default]
+    Idle,
+    /// The first summary of one has yet to arrive, and no other speaks.
+    Unknown,
+    /// At least one speaks.
+    Speaker,
+}
+
 /// The timers that run while there is no presenter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ExpiryTimers {
     pub last_presenter: Option<GrantId>,
     /// Whether the user of `last_presenter` is known to have given up the role.
     pub is_role_released: bool,
+    /// Whether an earlier process heard a speaker after that release, and this one has heard none yet.
+    pub is_speaker_awaited: bool,
+    /// Whether `end_time` waits for the first summary of a holder.
+    is_end_deferred: bool,
     end_time: Option<LocalTime>,
     timeout_time: Option<LocalTime>,
 }
@@ -45,10 +61,15 @@ impl ExpiryTimers {
         }
     }
 
-    /// `is_idle` is whether no slot has a speaker.
-    pub(crate) fn set_channel_idle(&mut self, now: LocalTime, is_idle: bool) {
-        self.end_time =
-            (self.is_role_released && is_idle).then(|| self.end_time.unwrap_or(now + END_TIMEOUT));
+    pub(crate) fn set_channel_use(&mut self, now: LocalTime, channel_use: ChannelUse) {
+        self.is_speaker_awaited &= channel_use != ChannelUse::Speaker;
+        let end_time = match channel_use {
+            ChannelUse::Idle => self.end_time.or(Some(now + END_TIMEOUT)),
+            ChannelUse::Unknown => self.end_time,
+            ChannelUse::Speaker => None,
+        };
+        self.end_time = end_time.filter(|_| self.is_role_released);
+        self.is_end_deferred = self.end_time.is_some() && channel_use == ChannelUse::Unknown;
     }
 
     pub(crate) fn get_vacancy(&self, now: LocalTime) -> Option<Vacancy> {
@@ -72,9 +93,16 @@ impl ExpiryTimers {
         Self {
             last_presenter: None,
             is_role_released: idle_duration.is_some(),
+            is_speaker_awaited: false,
+            is_end_deferred: false,
             end_time: idle_duration.map(|duration| store_time - duration + END_TIMEOUT),
             timeout_time: Some(start_time + PRESENTER_TIMEOUT),
         }
+    }
+
+    /// Restores a release of the role, after which a speaker may have stayed on air.
+    pub(crate) fn restore_role_release(&mut self) {
+        self.is_speaker_awaited = !std::mem::replace(&mut self.is_role_released, true);
     }
 
     /// Returns when the 15 minutes run out.
@@ -83,7 +111,8 @@ impl ExpiryTimers {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
-        self.end_time.into_iter().chain(self.timeout_time).min()
+        let end_time = self.end_time.filter(|_| !self.is_end_deferred);
+        end_time.into_iter().chain(self.timeout_time).min()
     }
 
     pub(crate) fn poll_expiry(&mut self, now: LocalTime) -> Option<Expiry> {
@@ -94,7 +123,7 @@ impl ExpiryTimers {
                 false => Expiry::PresenterTimedOut,
             });
         }
-        self.end_time.take_if(|time| *time <= now)?;
+        (self.end_time).take_if(|time| *time <= now && !self.is_end_deferred)?;
         self.is_role_released = false;
         Some(Expiry::SeminarEnded)
     }

@@ -3,6 +3,8 @@
 use lectern_types::{MAX_MERGED_ID_COUNT, SeminarId};
 use lectern_wire::state::{Predecessor, SeminarLineage, SeminarTag};
 
+use crate::expiry::PRESENTER_TIMEOUT;
+
 /// What a presenter's seminar with another ID means for the own, running one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Succession {
@@ -87,10 +89,12 @@ impl Identity {
 
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
     pub(crate) fn find_succession(&self, lineage: SeminarLineage) -> Succession {
-        // The rank is the presenter's wall clock, which is a second opinion.
+        // The rank is the presenter's wall clock, which is a second opinion. The previous rank is a third.
+        let rank_deadline_s = (self.get_highest_rank().unwrap_or(0))
+            .saturating_add(PRESENTER_TIMEOUT.as_secs() as u32);
         if self
             .unverified_deadline_s
-            .is_some_and(|deadline_s| lineage.rank > deadline_s)
+            .is_some_and(|deadline_s| lineage.rank > deadline_s.max(rank_deadline_s))
         {
             return Succession::Expired;
         }

@@ -26,6 +26,8 @@ pub(crate) struct Title {
     pub is_migrated: bool,
     /// The last title whose seminar a user ended, until a presenter enters it again.
     pub ended_title: Option<EndedTitle>,
+    /// Whether this station had seen `text` replaced, and adopted it only because it had no title.
+    is_outdated: bool,
     /// The presenter of release 0.4.0 that last announced a title.
     titled_grant: Option<GrantId>,
     /// Whether this station changed the title and has presented ever since.
@@ -176,13 +178,20 @@ impl Title {
                     || order.rank <= self.rank && self.replaced_checksums.contains(&checksum)
             });
             // After a release, a deletion no longer overrides a presenter's own description.
-            let has_precedence = self.is_known() && (is_inherited || !self.is_cleared);
+            let has_precedence = self.is_known()
+                && (is_inherited || !self.is_cleared)
+                && (title.is_empty() || !self.is_outdated);
             if is_stale && has_precedence && !directives.is_title_new {
                 self.stale_checksum = Some(checksum);
                 return;
             }
+            let is_outdated = is_stale
+                && is_inherited
+                && !directives.is_title_new
+                && self.replaced_checksums.contains(&checksum);
             // A presenter of release 0.4.0 announces no rank.
             self.replace_text(title, order.map_or(unix_time_s, |order| order.rank));
+            self.is_outdated = is_outdated;
         }
         if let Some(order) = order {
             self.rank = (self.rank * u32::from(may_offer)).max(order.rank);
@@ -224,6 +233,7 @@ impl Title {
         let is_replacement = had_title && self.text != text;
         self.rank = (self.rank.saturating_add(is_replacement.into())).max(min_rank);
         (self.is_deleted, self.is_cleared, self.is_migrated) = (text.is_empty(), false, false);
+        self.is_outdated = false;
         let old_text = std::mem::replace(&mut self.text, text);
         let [old_checksum, new_checksum] =
             [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));

@@ -160,12 +160,15 @@ impl Station {
                 self.floor_view.presenter_status == PresenterStatus::Waiting;
             self.floor.release_presenter(now);
             self.floor.request_floor(now);
+            self.state.set_file_only(now, true);
+            self.apply_floor_view(now);
         } else {
             self.floor.release_floor(now);
             sender.outbox.end_spent_transfers();
+            // In the other order the grant would count as a speaker's for one update.
+            self.apply_floor_view(now);
+            self.state.set_file_only(now, false);
         }
-        self.state.set_file_only(now, sender.request.is_active);
-        self.apply_floor_view(now);
     }
 
     /// Leaves the files' request or grant to the user's floor command.

@@ -148,3 +148,28 @@ fn later_seminar_whose_end_a_campus_missed_looks_like_a_running_one() {
     });
     assert!(ended == running, "the packets differ");
 }
+
+/// In one run the lecturer's clock is ahead at its boot. In the other it is right.
+#[test]
+fn own_clock_that_is_ahead_looks_like_a_long_downtime() {
+    const DOWNTIME_S: u32 = 1000;
+    let [running, expired] = [0, DOWNTIME_S].map(|downtime_s| {
+        let mut network = Network::start_with_entries();
+        for index in [LECTURER, SUCCESSOR, CAMPUS] {
+            network.stop_station(index);
+        }
+        let stop_time = network.now;
+        network.advance_s(downtime_s);
+        assert_eq!(network.hosts[WITNESS].view.seminar.is_over, downtime_s > 0);
+        network.stop_station(WITNESS);
+        network.packets.clear();
+        network.now = stop_time;
+        let time_s = convert_to_unix_time(stop_time);
+        reboot_station(&mut network, LECTURER, time_s, time_s + DOWNTIME_S);
+        network.take_role(LECTURER);
+        assert!(network.hosts[LECTURER].view.questions.is_empty());
+        assert_question_is_stored(&network, LECTURER);
+        network.packets
+    });
+    assert!(running == expired, "the packets differ");
+}

@@ -407,3 +407,51 @@ fn end_that_everyone_missed_looks_like_a_lost_disk() {
     });
     assert!(ended == crashed, "the disks or the packets differ");
 }
+
+#[test]
+fn last_speaker_that_restarts_after_giving_up_the_role_follows_the_45_s() {
+    let mut network = Network::start_with_entries();
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    for _ in 0..2 {
+        network.start_station(LECTURER);
+        network.advance_s(1);
+    }
+    network.request_floor(LECTURER);
+    network.advance_s(10);
+    assert_eq!(&*network.hosts[LECTURER].view.title, "Optics");
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(50);
+    assert!(network.hosts[LECTURER].view.seminar.is_closed);
+    network.take_role(LECTURER);
+    network.assert_shown(&[], &[], None);
+}
+
+#[test]
+fn file_does_not_restart_the_45_s() {
+    let mut network = Network::start_with_entries();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(15);
+    let now = network.now;
+    let id = network.get_station(LECTURER).add_file(now, 1000, None);
+    network.advance_s(10);
+    let floor_status = network.hosts[LECTURER].floor.floor_status;
+    assert!(matches!(floor_status, FloorStatus::OnAir(_)));
+    let now = network.now;
+    network.get_station(LECTURER).remove_file(now, id);
+    network.advance_s(19);
+    for host in &network.hosts {
+        assert!(host.view.seminar.is_closed, "at {}", host.name);
+    }
+}
+
+#[test]
+fn presenter_that_resumes_after_the_end_keeps_an_inherited_title() {
+    let mut network = Network::start_with_entries();
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.run_chair_command(SUCCESSOR, ChairCommand::SetSeminarEnded(true));
+    network.resume_role(SUCCESSOR);
+    assert!(network.hosts[SUCCESSOR].view.chair.is_ended);
+    network.assert_title("Optics");
+}

@@ -400,3 +400,55 @@ fn twenty_long_replies_return_within_25_s_after_a_lost_disk() {
     assert_eq!(network.hosts[LECTURER].view.replies.len(), 20);
     assert!(network.hosts[LECTURER].view.replies == replies);
 }
+
+/// Only the lecturer's two disks survive: one from an earlier, ended seminar, and one from the running one.
+#[test]
+fn disk_that_is_read_after_an_older_one_returns_its_seminar() {
+    for (is_released, is_role_first) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let mut network = Network::start();
+        set_title(&mut network, LECTURER, "Acoustics");
+        network.open_poll(LECTURER);
+        network.run_chair_command(LECTURER, SetSeminarEnded(true));
+        if is_released {
+            network.run_command(LECTURER, Command::ReleaseFloor);
+        }
+        let older_disk = network.hosts[LECTURER].disk.clone();
+        network.take_role(LECTURER);
+        network.run_chair_command(LECTURER, SetSeminarEnded(false));
+        set_title(&mut network, LECTURER, "Optics");
+        network.open_poll(LECTURER);
+        network.reply_to_question(LECTURER, CAMPUS, "Yes.");
+        network.ask_question(CAMPUS, "Why?");
+        (0..4).for_each(|index| network.stop_station(index));
+        let newer_disk = std::mem::replace(&mut network.hosts[LECTURER].disk, older_disk);
+        network.start_station(LECTURER);
+        if is_role_first {
+            network.take_role(LECTURER);
+        }
+        merge_disk(&mut network, LECTURER, newer_disk);
+        network.take_role(LECTURER);
+        network.assert_entries();
+        assert_eq!(&*network.hosts[LECTURER].view.own_description, "Optics");
+    }
+}
+
+#[test]
+fn poll_that_many_have_replaced_stays_removed_after_the_end() {
+    let mut network = Network::start();
+    network.ask_question(SUCCESSOR, "How?");
+    network.ask_question(CAMPUS, "Why?");
+    network.open_poll(LECTURER);
+    network.advance_s(2);
+    network.stop_station(SUCCESSOR);
+    for _ in 0..8 {
+        network.open_poll(LECTURER);
+    }
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.stop_station(LECTURER);
+    network.start_station(SUCCESSOR);
+    network.take_role(SUCCESSOR);
+    network.advance_s(15);
+    network.assert_shown(&[], &[], None);
+}

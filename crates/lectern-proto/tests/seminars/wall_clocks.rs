@@ -223,3 +223,20 @@ fn poll_of_an_earlier_seminar_with_a_fast_clock_hides_no_later_one() {
     network.advance_s(5);
     network.assert_shown(&[], &[], Some(PollPhase::Open));
 }
+
+#[test]
+fn rebooted_campus_keeps_its_seminar_if_both_presenters_clocks_are_ahead() {
+    let mut network = Network::start();
+    set_clock_error(&mut network, SUCCESSOR, &None, HOUR_S);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    (0..4).for_each(|index| network.stop_station(index));
+    network.hosts[SUCCESSOR].disk = None;
+    reboot_station(&mut network, CAMPUS, 0);
+    reboot_station(&mut network, SUCCESSOR, HOUR_S);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    assert_eq!(network.hosts[SUCCESSOR].view.questions.len(), 2);
+}

@@ -11,7 +11,7 @@ use lectern_types::{
     CommandError, LocalTime, OwnAnswer, Poll, PollId, PollKind, PollPhase, PollRecord,
     ROLL_CALL_OPTION,
 };
-use lectern_wire::state::{Answer, StoredPoll, StoredPolls};
+use lectern_wire::state::{Answer, AnswerList, StoredPoll, StoredPolls};
 
 use self::current::{CurrentPoll, build_stored_poll, merge_polls};
 use self::opening::Opening;
@@ -19,8 +19,9 @@ use self::records::{RecordCache, build_record, get_counts};
 pub(crate) use self::replication::AnnouncedPoll;
 use crate::validation::{check_poll, check_votes};
 
-const MAX_RECORD_COUNT: usize = 100;
-/// The earlier polls without a record that are kept, in case one of them returns.
+/// The earlier polls with a record that are kept, and also those without one, so that none counts as new.
+const MAX_EARLIER_COUNT: usize = 100;
+/// The earlier polls without a record whose answers are kept, in case one of them returns.
 const MAX_UNRECORDED_COUNT: usize = 4;
 
 /// The replicated poll, and the records of the polls during which this station presented.
@@ -83,8 +84,17 @@ impl Polls {
                 self.add_earlier_poll(poll);
             }
         }
-        if let Some(live_poll) = live_poll {
-            self.set_current_poll(live_poll);
+        let Some(live_poll) = live_poll else {
+            return;
+        };
+        // That one may be from an older disk.
+        let is_replaced = (self.current.as_ref()).is_some_and(|current| {
+            live_poll.is_older_than(current.id(), current.stored.rank)
+                && (self.earlier_polls.iter()).any(|earlier| earlier.poll.id == live_poll.id())
+        });
+        match is_replaced {
+            true => self.add_earlier_poll(live_poll.stored),
+            false => _ = self.set_current_poll(live_poll),
         }
     }
 
@@ -302,15 +312,15 @@ impl Polls {
             merge_polls(&mut poll, other);
         }
         let has_record = poll.has_presented;
-        let max_count = match has_record {
-            true => MAX_RECORD_COUNT,
-            false => MAX_UNRECORDED_COUNT,
-        };
         let polls = Arc::make_mut(&mut self.earlier_polls);
         polls.push(poll);
         let is_alike = |poll: &StoredPoll| poll.has_presented == has_record;
-        if polls.iter().filter(|poll| is_alike(poll)).count() > max_count {
+        if polls.iter().filter(|poll| is_alike(poll)).count() > MAX_EARLIER_COUNT {
             polls.extract_if(.., |poll| is_alike(poll)).next();
+        }
+        let unrecorded_polls = polls.iter_mut().filter(|poll| !poll.has_presented);
+        for poll in unrecorded_polls.rev().skip(MAX_UNRECORDED_COUNT) {
+            (poll.answers, poll.own_answer) = (AnswerList::new(poll.poll.id), None);
         }
     }
 }

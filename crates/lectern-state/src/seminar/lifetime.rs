@@ -221,7 +221,12 @@ impl Seminar {
             self.identity.ended_id =
                 (ended_id.or(self.identity.ended_id)).filter(|&id| !self.identity.includes_id(id));
         }
-        if self.is_running() && self.expired.ids.iter().copied().any(is_announced) {
+        // A presenter that missed an end can have continued that seminar under the same ID.
+        let is_earlier_end = self.directives.is_end_repeated && own_rank > Some(lineage.rank);
+        if self.is_running()
+            && !is_earlier_end
+            && self.expired.ids.iter().copied().any(is_announced)
+        {
             self.reopen_expired_seminar();
         } else if ended_id.is_some() && self.expired.ids.last().copied() == ended_id {
             self.questions.discard_expired_questions();

@@ -20,6 +20,7 @@ impl Seminar {
             items: items.into_iter().filter(|item| !item.is_empty()).collect(),
             is_slot_reserved: self.chair.directives.is_slot_reserved,
             is_ended: self.is_ended,
+            is_role_released: false,
             vacancy: None,
             poll_age: None,
             end_age: None,
@@ -116,6 +117,7 @@ impl Seminar {
             }
             self.reopen_expired_seminar();
         }
+        self.follow_later_disk(&stored);
         match self.identity.current {
             Some(identity) => {
                 // This process has seen a seminar end, so a stored one with another ID is over.
@@ -148,6 +150,23 @@ impl Seminar {
             }
         }
         self.merge_seminar(stored);
+    }
+
+    /// Leaves a seminar that this process has only from another disk, if `stored` runs at a higher rank.
+    fn follow_later_disk(&mut self, stored: &Self) {
+        let Some(((_, own_lineage), (tag, lineage))) =
+            self.identity.current.zip(stored.identity.current)
+        else {
+            return;
+        };
+        if !stored.is_running() || lineage.rank <= own_lineage.rank {
+            return;
+        }
+        if self.chair.directives.is_end_repeated {
+            self.apply_continued_rank(tag, Some(lineage.rank));
+        } else if self.queue_author.is_none() && self.heard_end_count.is_none() {
+            self.follow_identity((tag, lineage));
+        }
     }
 
     /// Returns whether the running seminar `stored` goes on, by all that other stations have announced.

@@ -8,6 +8,7 @@ use lectern_wire::state::{Item, ItemKind};
 
 use super::SoftState;
 use crate::collector::Announcement;
+use crate::expiry::MAX_DETECTION_DELAY;
 use crate::title::extract_title;
 use crate::validation::check_limit;
 
@@ -35,13 +36,19 @@ impl SoftState {
         Ok(())
     }
 
-    /// Sets the description from before a restart, unless the user has entered one since.
-    pub(super) fn restore_description(&mut self, now: LocalTime, text: Arc<str>) {
+    /// Sets the description that was stored at `store_time`, unless the user or a newer file has set one since.
+    pub(super) fn restore_description(
+        &mut self,
+        now: LocalTime,
+        text: Arc<str>,
+        store_time: LocalTime,
+    ) {
         if self.has_entered_description
-            || !get_description(self.announcer.announcement()).is_empty()
+            || (self.description_store_time).is_some_and(|time| time >= store_time)
         {
             return;
         }
+        self.description_store_time = Some(store_time);
         // The title of a checkpoint is newer than that of an old disk.
         if self.resumed_role.is_some() {
             let title = &mut self.seminar.title;
@@ -53,8 +60,15 @@ impl SoftState {
 
     /// A presenter without a description of its own goes on announcing its predecessor's title.
     pub(super) fn update_title(&mut self, now: LocalTime) {
-        let is_abandoned = self.expiry_timers.is_role_released || self.seminar.is_over;
-        if is_abandoned && self.is_channel_idle() {
+        let timers = &self.expiry_timers;
+        let is_abandoned =
+            timers.is_role_released && !timers.is_speaker_awaited || self.seminar.is_over;
+        // The channel also looks idle until a restarted presenter has resumed its grant.
+        let is_idle = match self.resumed_role.is_some() && self.first_presenter_time.is_none() {
+            true => now - self.last_presenter_time >= MAX_DETECTION_DELAY,
+            false => self.is_channel_idle(),
+        };
+        if is_abandoned && is_idle {
             self.seminar.title.clear_text();
         }
         let description = get_description(self.announcer.announcement());

@@ -104,7 +104,7 @@ impl SoftState {
         self.released_role_grant.take_if(|_| is_released);
         self.expiry_timers.is_role_released |= is_released;
         self.expiry_timers
-            .set_channel_idle(now, self.is_channel_idle());
+            .set_channel_use(now, self.get_channel_use());
         if let Some(expiry) = self.expiry_timers.poll_expiry(now) {
             self.apply_expiry(expiry);
         }

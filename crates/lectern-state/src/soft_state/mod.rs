@@ -25,7 +25,7 @@ pub use self::resumption::StateCheckpoint;
 use self::resumption::{InterruptedRole, RoleCheckpoint};
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
-use crate::expiry::{ExpiryTimers, PRESENTER_TIMEOUT};
+use crate::expiry::{ChannelUse, ExpiryTimers, PRESENTER_TIMEOUT};
 use crate::packet_times::PacketTimes;
 use crate::relay::RelayBackoff;
 use crate::seminar::Seminar;
@@ -57,6 +57,8 @@ pub struct SoftState {
     has_restored_state: bool,
     /// Whether the user has entered or discarded a description since the start.
     has_entered_description: bool,
+    /// When the file was written whose description this process has restored.
+    description_store_time: Option<LocalTime>,
     /// The own grant under which the user ended the seminar, unless this station has presented another since.
     ending_grant: Option<GrantId>,
     /// The grant of the newest release that said that its user had ended a seminar.
@@ -112,6 +114,7 @@ impl SoftState {
             is_storage_enabled: false,
             has_restored_state: false,
             has_entered_description: false,
+            description_store_time: None,
             ending_grant: None,
             released_ending_grant: None,
             unexpired_write_time_s: None,
@@ -168,7 +171,11 @@ impl SoftState {
         if self.get_slot_grant(grant.slot) != Some(grant) {
             return Ok(());
         }
-        if self.find_speaker(grant.slot).is_some() {
+        let report = match &body {
+            StateBody::Summary(summary) => Some(summary.report),
+            _ => (self.get_announcement(grant)).map(|announcement| announcement.summary.report),
+        };
+        if report.is_some_and(|report| !report.is_file_only) {
             self.record_speaker(arrival_time);
         }
         // The last summary outlasts an outage, so only a new one shows that its seminar is on.
@@ -284,8 +291,19 @@ impl SoftState {
     }
 
     fn is_channel_idle(&self) -> bool {
-        let is_speaking = self.floor.floor_status.grant().is_some() && !self.is_file_only;
-        !is_speaking && Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT]
+        self.get_channel_use() == ChannelUse::Idle
+    }
+
+    fn get_channel_use(&self) -> ChannelUse {
+        if self.floor.floor_status.grant().is_some() && !self.is_file_only {
+            return ChannelUse::Speaker;
+        }
+        let grants = (Slot::ALL.into_iter()).filter_map(|slot| self.find_speaker(slot));
+        let uses = grants.map(|grant| match self.get_announcement(grant) {
+            Some(_) => ChannelUse::Speaker,
+            None => ChannelUse::Unknown,
+        });
+        uses.max().unwrap_or_default()
     }
 
     fn get_slot_grant(&self, slot: Slot) -> Option<GrantId> {

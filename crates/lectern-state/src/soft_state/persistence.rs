@@ -64,6 +64,9 @@ impl SoftState {
     ) {
         let store_time = now - age.min(MAX_DESCRIPTION_AGE);
         let mut timers = ExpiryTimers::from_vacancy(store_time, state.vacancy, REFRESH_INTERVAL);
+        if state.is_role_released {
+            timers.restore_role_release();
+        }
         // The timers would have stopped at the first presenter, had the state been read in time.
         let stop_time = self.first_presenter_time.unwrap_or(now);
         let unverified_deadline_s =
@@ -109,7 +112,7 @@ impl SoftState {
         for item in &state.items {
             match item {
                 Item::Description(text) if age < MAX_DESCRIPTION_AGE => {
-                    self.restore_description(now, text.clone())
+                    self.restore_description(now, text.clone(), store_time)
                 }
                 Item::Rectangles(..) | Item::Labels(_) => focus_items.push(item.clone()),
                 _ => {}
