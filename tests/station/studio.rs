@@ -254,6 +254,64 @@ fn kill_clip_decoders(file_name: &str) {
 }
 
 #[test]
+fn unplugged_pulse_source_is_a_problem_and_is_not_replaced_by_another() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    // The path of a socket has at most 107 bytes.
+    let home = tempfile::tempdir().unwrap();
+    let socket_path = home.path().join("socket");
+    let variables = [
+        ("PULSE_SERVER", format!("unix:{}", socket_path.display())),
+        ("HOME", home.path().display().to_string()),
+        ("XDG_RUNTIME_DIR", home.path().display().to_string()),
+    ];
+    let mut command = network.create_command(
+        "pulseaudio -n --exit-idle-time=-1 --disable-shm --use-pid-file=no --realtime=no --high-priority=no",
+    );
+    let module = format!(
+        "module-native-protocol-unix socket={}",
+        socket_path.display()
+    );
+    command.args(["-L", &module, "-L", "module-sine-source frequency=1000"]);
+    let _server = spawn_process(command.envs(variables.clone()));
+    let (mut command, console) =
+        network.create_station_command(0, "--audio-input pulse:microphone");
+    let _receiver = network.start_receiver(1);
+    let run_pactl = |arguments: &str| {
+        wait_until(arguments, TIMEOUT, || {
+            let mut command = network.create_command(&format!("pactl {arguments}"));
+            let output = command.envs(variables.clone()).output().unwrap();
+            (output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+        })
+    };
+    let plug_in =
+        || run_pactl("load-module module-sine-source source_name=microphone frequency=3000");
+    let module_index = plug_in();
+    command.envs(variables.clone());
+    let sender = TestStation::start(command, console, &network.get_path("station-0.log"));
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    let wait_for_microphone = || {
+        wait_until("the microphone is heard", TIMEOUT, || {
+            (measure_tones(&probe, [3000.0])[0] > 0.2).then_some(())
+        })
+    };
+    wait_for_microphone();
+    run_pactl(&format!("unload-module {module_index}"));
+    sender.wait_for_log("pulse:microphone is not plugged in");
+    plug_in();
+    wait_until("the problem ends", TIMEOUT, || {
+        (sender.find_problem(ProblemKind::AudioInput).is_none()).then_some(())
+    });
+    wait_for_microphone();
+    // The other source has an amplitude of 0.5.
+    let mut decoder = opus_rs::OpusDecoder::new(48_000, 1).unwrap();
+    for frame in probe.get_frames_since(Default::default()) {
+        let mut samples = [0.0; 480];
+        decoder.decode(&frame.data, 480, &mut samples).unwrap();
+        assert!(measure_amplitude(&samples, 1000.0) < 0.2);
+    }
+}
+
+#[test]
 fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     run_to_success(&mut network.create_command("ffmpeg -f lavfi -i sine=1000 -t 1 tone.wav"));
@@ -266,11 +324,15 @@ fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
     let slot = sender.acquire_floor().slot;
     let [audio, video] =
         [MediaKind::Audio, MediaKind::Video].map(|kind| network.start_probe(slot, kind));
-    for size in [PictureSize::new(320, 240), PictureSize::new(160, 96)] {
+    for (size, depth) in [
+        (PictureSize::new(320, 240), 24),
+        (PictureSize::new(240, 160), 16),
+        (PictureSize::new(160, 96), 24),
+    ] {
         sender.wait_for_problem(ProblemKind::VideoInput);
         wait_for_tones(&audio, [(1000.0, true)]);
         let mut server = spawn_process(
-            &mut network.create_command(&format!("Xvfb {display} -screen 0 {size}x24")),
+            &mut network.create_command(&format!("Xvfb {display} -screen 0 {size}x{depth}")),
         );
         wait_until(&format!("a picture of {size} is output"), TIMEOUT, || {
             decode_size(&video.wait_for_frames(read_time(), 60)).filter(|&actual| actual == size)

@@ -27,6 +27,9 @@ pub enum IngestError {
     /// A file is not media, or lacks the required stream.
     #[error("cannot use {0:?} as a media file: {1}")]
     InvalidFile(PathBuf, String),
+    /// A sound server has no source of that name.
+    #[error("{0} is not plugged in, or has another name (pactl list short sources)")]
+    MissingDevice(String),
     /// A device does not supply the requested medium.
     #[error("{0} has no {1}")]
     MissingMedium(String, &'static str),

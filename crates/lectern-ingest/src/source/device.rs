@@ -2,10 +2,12 @@
 
 use std::process::Stdio;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lectern_types::MediaKind;
 
 use super::display::DisplayMonitor;
+use super::pulse::SourceMonitor;
 use crate::error::IngestError;
 use crate::ffmpeg::arguments::{MJPEG_OPTIONS, build_input_arguments, get_max_size};
 use crate::ffmpeg::decoder::{Decoder, Outcome};
@@ -36,7 +38,7 @@ pub(super) fn capture_device(shared: &Arc<Shared>, outputs: &[Output]) {
 }
 
 /// A device can be opened only once. As both camera and screen, it is decoded for the screen.
-/// The decoder of a display is stopped when its size changes.
+/// The decoder of a display is stopped when its size changes, and that of a named source when it has gone.
 fn run_decoder(
     shared: &Shared,
     outputs: &[Output],
@@ -49,6 +51,9 @@ fn run_decoder(
     if let Some(display) = &mut display {
         display.measure_first_size(shared)?;
     }
+    let mut source = SourceMonitor::start(&shared.location)?;
+    let is_source_gone = Arc::new(AtomicBool::new(false));
+    let thread_is_source_gone = is_source_gone.clone();
     let (mut frames, mut steps) = (FrameSequence::default(), StepFilter::default());
     *shared.lock_timeline() = Timeline::for_device();
     let mut decoder = Decoder::spawn(
@@ -56,6 +61,9 @@ fn run_decoder(
         Stdio::null(),
         output.kind.into(),
         move |mut frame| {
+            if source.as_mut().is_some_and(|source| !source.check_source()) {
+                return thread_is_source_gone.store(true, Ordering::Relaxed);
+            }
             let (track, now) = (output.get_track(), output.shared.sink.read_time());
             let timestamp = frames.append_frame(frame.time_micros, frame.duration_micros);
             (frame.time_micros, _) = steps.convert_timestamp(track, timestamp, Some(now));
@@ -78,6 +86,9 @@ fn run_decoder(
         if let Some(display) = &mut display
             && display.poll_size_change(shared)?
         {
+            break Outcome::Stopped;
+        }
+        if is_source_gone.load(Ordering::Relaxed) {
             break Outcome::Stopped;
         }
         match decoder.check_health(shared) {

@@ -12,6 +12,7 @@ mod display;
 mod file;
 mod held_picture;
 mod playback;
+mod pulse;
 mod splitter;
 mod track_decoder;
 mod udp;
