@@ -1,7 +1,7 @@
 //! Real encoders on the RTP inputs, and the conformance of the RTP output.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use lectern_picture::h264::split_nal_units;
@@ -228,15 +228,57 @@ fn is_released(nal_units: &[&[u8]]) -> bool {
         .any(|frame| frame.is_some())
 }
 
+/// Sends the frames of `clip` without markers, and the last one without its last `lost_count` slices.
+fn send_unmarked_frames(input: SocketAddr, ssrc: u32, clip: &[Vec<u8>], lost_count: usize) {
+    let socket = UdpSocket::bind((input.ip(), 0)).unwrap();
+    let mut packetizer = Packetizer::new(MediaKind::Screen, ssrc, 0);
+    for (index, frame) in clip.iter().enumerate() {
+        let mut nal_units = Vec::from_iter([&[][..]].into_iter().chain(split_nal_units(frame)));
+        if index + 1 == clip.len() {
+            nal_units.truncate(nal_units.len() - lost_count);
+        }
+        let data = nal_units.join(&[0, 0, 0, 1][..]);
+        for mut packet in packetizer.packetize_frame(3000 * index as u32, &data) {
+            packet[1] &= 0x7f;
+            socket.send_to(&packet, input).unwrap();
+        }
+    }
+}
+
+/// Checks that the last frame of the clip of `options` is withheld without its last slice, and sent with it.
+fn assert_last_frame_is_sent_only_whole(options: &str) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, PATTERN, options);
+    let (station, [.., screen]) = start_station(&mut network);
+    let probe = network.start_probe(station.acquire_floor().slot, MediaKind::Screen);
+    let list_frames = || probe.get_frames_since(Default::default());
+    send_unmarked_frames(screen, 1, &clip, 1);
+    station.wait_for_log("packets are lost between the encoder and this station");
+    send_unmarked_frames(screen, 2, &clip, 0);
+    wait_until("the whole frame is output", TIMEOUT, || {
+        (list_frames().into_iter()).find(|frame| frame.data == clip[clip.len() - 1])
+    });
+    // A repeated keyframe has other bytes, and as many NAL units.
+    let count_units = |data: &[u8]| split_nal_units(data).count();
+    let whole_counts = Vec::from_iter(clip.iter().map(|frame| count_units(frame)));
+    let has_all_slices = |frame: &RtpFrame| whole_counts.contains(&count_units(&frame.data));
+    assert!(list_frames().iter().all(has_all_slices));
+}
+
 #[test]
-#[should_panic(expected = "a 4:4:4 slide was released without its last slice")]
-fn known_issue_only_slide_in_444_is_sent_without_its_last_slice() {
-    let network = TestNetwork::start(Profile::Clear, 1);
-    let slide = encode_clip(&network, PATTERN, "-frames:v 1 -slices 2 -pix_fmt yuv444p").remove(0);
-    let nal_units = Vec::from_iter(split_nal_units(&slide));
-    assert!(
-        !is_released(&nal_units[..nal_units.len() - 1]),
-        "a 4:4:4 slide was released without its last slice"
+fn only_slide_in_444_is_not_sent_without_its_last_slice() {
+    assert_last_frame_is_sent_only_whole("-frames:v 1 -slices 2 -pix_fmt yuv444p");
+}
+
+#[test]
+fn only_interlaced_slide_is_not_sent_without_its_last_slice() {
+    assert_last_frame_is_sent_only_whole("-frames:v 1 -slices 2 -flags +ildct");
+}
+
+#[test]
+fn delta_frame_of_an_encoder_whose_slices_vary_is_not_sent_without_its_last_slice() {
+    assert_last_frame_is_sent_only_whole(
+        "-frames:v 2 -bf 0 -qp 10 -x264-params slice-max-size=600",
     );
 }
 

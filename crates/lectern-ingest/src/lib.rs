@@ -6,6 +6,7 @@
 
 mod change_filter;
 mod check;
+mod completeness;
 mod container;
 mod conversion;
 mod error;
@@ -21,6 +22,7 @@ mod timing;
 mod track;
 
 pub use check::check_location;
+pub use completeness::has_incomplete_picture;
 pub use container::{Demuxer, FlvDemuxer, Packet, TransportStreamDemuxer, write_packet};
 pub use error::IngestError;
 pub use ffmpeg::frames::IndexEntry;

@@ -7,10 +7,10 @@ use lectern_picture::h264::read_sps;
 /// The pixels of a 4096x2304 picture, the largest that the decoder accepts.
 const MAX_PIXEL_COUNT: u64 = 4096 * 2304;
 
-/// Returns whether `keyframe` is in a format that the decoder supports, and yields no picture.
-pub(crate) fn is_incomplete(keyframe: &[u8]) -> bool {
-    read_sps(keyframe).is_some_and(|sps| is_supported(&sps))
-        && VideoDecoder::new().is_ok_and(|mut decoder| decoder.decode(keyframe).is_err())
+/// Returns whether `keyframe` yields a picture, or `None` if the decoder does not support its format.
+pub(crate) fn check_keyframe(keyframe: &[u8]) -> Option<bool> {
+    read_sps(keyframe).filter(is_supported)?;
+    Some(VideoDecoder::new().ok()?.decode(keyframe).is_ok())
 }
 
 fn is_supported(sps: &SeqParameterSet) -> bool {

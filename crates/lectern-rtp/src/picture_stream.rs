@@ -6,7 +6,7 @@ use lectern_picture::h264::has_recovery_point;
 use lectern_picture::h264::{H264Analyzer, H264Error};
 use lectern_types::{InputFrame, MediaKind};
 
-use crate::completeness::is_incomplete;
+use crate::completeness::check_keyframe;
 use crate::picture_clock::PictureClock;
 use crate::{InputFault, RtpFrame, measure_interval};
 
@@ -44,7 +44,8 @@ impl PictureStream {
     }
 
     /// Returns `None` if the frame's last slice, reference chain or parameter sets have not arrived.
-    pub fn handle_frame(&mut self, mut frame: RtpFrame) -> Option<InputFrame> {
+    /// Clears its `is_end_assumed` if it proves to be whole.
+    pub fn handle_frame(&mut self, frame: &mut RtpFrame) -> Option<InputFrame> {
         if frame.follows_gap {
             self.analyzer.handle_gap();
             // The loss may have taken a keyframe, for which the encoder is not at fault.
@@ -56,9 +57,14 @@ impl PictureStream {
             Err(H264Error::MissingParameterSets) => self.start_chain(true),
             Ok(unit) if unit.reference_distance == 0 => {
                 self.start_chain(false);
-                if frame.is_end_assumed && is_incomplete(&unit.data) {
-                    self.analyzer.handle_gap();
-                    return None;
+                if frame.is_end_assumed
+                    && let Some(is_whole) = check_keyframe(&unit.data)
+                {
+                    if !is_whole {
+                        self.analyzer.handle_gap();
+                        return None;
+                    }
+                    frame.is_end_assumed = false;
                 }
             }
             _ => self.chain.has_recovery_point |= has_recovery_point(&frame.data),

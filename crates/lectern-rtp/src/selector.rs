@@ -28,6 +28,8 @@ pub struct SelectedFrame {
     pub frame: InputFrame,
     /// Whether the previous frame came from another source.
     pub is_new_source: bool,
+    /// Whether it may lack its last slices, which only a decoder of its reference chain can tell.
+    pub is_end_assumed: bool,
 }
 
 /// Turns any datagrams on an input port into the frames of one valid Opus or H.264 stream.
@@ -104,9 +106,10 @@ impl SourceSelector {
         if (self.selected_source.as_ref()).is_none_or(|source| source.frames.is_empty()) {
             self.select_source(now);
         }
+        let frame = self.selected_source.as_mut()?.frames.pop_front()?;
         Some(SelectedFrame {
-            frame: self.selected_source.as_mut()?.frames.pop_front()?,
             is_new_source: mem::take(&mut self.is_new_source),
+            ..frame
         })
     }
 

@@ -10,7 +10,7 @@ use crate::fault::FormatCheck;
 use crate::packet::Packet;
 use crate::payload::{Fragment, parse_payload};
 use crate::picture_stream::PictureStream;
-use crate::{Depacketizer, InputFault};
+use crate::{Depacketizer, InputFault, SelectedFrame};
 
 /// Highest payload type that RFC 3551 assigns to a codec. Opus and H.264 have none.
 const LAST_STATIC_PAYLOAD_TYPE: u8 = 34;
@@ -52,7 +52,7 @@ pub(crate) struct Source {
     format: FormatCheck,
     codec: Codec,
     /// Decodable frames. A source that is not on air keeps those with which it can start.
-    pub frames: VecDeque<InputFrame>,
+    pub frames: VecDeque<SelectedFrame>,
 }
 
 impl Source {
@@ -127,12 +127,12 @@ impl Source {
 
     /// Moves the frames that are complete at `now` to `frames`.
     pub fn collect_frames(&mut self, now: LocalTime, is_selected: bool) {
-        while let Some(frame) = self.depacketizer.poll_frame(now) {
+        while let Some(mut frame) = self.depacketizer.poll_frame(now) {
             self.has_loss |= is_selected && self.has_frame && frame.follows_gap;
             self.has_frame = true;
-            let frame = match &mut self.codec {
-                Codec::Opus(stream) => stream.handle_frame(frame, &mut self.format),
-                Codec::H264(stream) => stream.handle_frame(frame),
+            let (frame, is_end_assumed) = match &mut self.codec {
+                Codec::Opus(stream) => (stream.handle_frame(frame, &mut self.format), false),
+                Codec::H264(stream) => (stream.handle_frame(&mut frame), frame.is_end_assumed),
             };
             if self.get_fault().is_some() {
                 self.discard_frames();
@@ -140,7 +140,11 @@ impl Source {
                 if !is_selected {
                     self.trim_backlog(&frame);
                 }
-                self.frames.push_back(frame);
+                self.frames.push_back(SelectedFrame {
+                    frame,
+                    is_new_source: false,
+                    is_end_assumed,
+                });
             }
         }
     }
@@ -149,7 +153,8 @@ impl Source {
         match self.codec {
             Codec::Opus(_) => {
                 let min_time = next_frame.capture_time - MAX_AUDIO_BACKLOG;
-                self.frames.retain(|frame| frame.capture_time >= min_time);
+                self.frames
+                    .retain(|queued| queued.frame.capture_time >= min_time);
                 let excess_count = self
                     .frames
                     .len()

@@ -42,7 +42,7 @@ pub struct PictureFormat {
 pub struct LogParser {
     matrix: ColorMatrix,
     /// Whether damage has been logged since the last picture, and since the last keyframe.
-    has_new_damage: bool,
+    pub(crate) has_new_damage: bool,
     is_chain_damaged: bool,
     has_keyframes: bool,
     /// Whether a reference has been missing since the last picture, and how many more pictures that withholds.

@@ -12,6 +12,7 @@ mod mixer;
 mod rtp;
 mod rtp_chain;
 mod rtp_sender;
+mod rtp_slices;
 mod screen;
 mod sound_track;
 mod thread_pool;

@@ -11,6 +11,7 @@ use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 use super::admission::Admission;
 use super::rtp_chain::ChainEncoder;
 use super::rtp_sender::SenderProbe;
+use super::rtp_slices::SliceChecker;
 use crate::ProblemKind;
 use crate::clock::Clock;
 use crate::diagnosis::Diagnosis;
@@ -33,6 +34,7 @@ pub(crate) struct RtpInput {
     kind: MediaKind,
     address: SocketAddr,
     selector: SourceSelector,
+    slice_checker: SliceChecker,
     audio_clock: CaptureClock,
     admission: Admission,
     /// The reason why the input is withdrawn from the source list.
@@ -64,6 +66,7 @@ impl RtpInput {
             kind,
             address,
             selector: SourceSelector::new(kind),
+            slice_checker: SliceChecker::default(),
             audio_clock: CaptureClock::new(kind),
             admission: Admission::new(kind, rates),
             refusal: None,
@@ -84,12 +87,12 @@ impl RtpInput {
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let chain_timeout = (self.chain_encoder.as_ref()).and_then(ChainEncoder::poll_timeout);
-        (self
-            .selector
-            .poll_timeout()
-            .into_iter()
-            .chain(chain_timeout))
-        .min()
+        let timeouts = [
+            self.selector.poll_timeout(),
+            self.slice_checker.poll_timeout(),
+            chain_timeout,
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
@@ -104,13 +107,19 @@ impl RtpInput {
         let max_lag = playout_margin.map_or(CaptureClock::DEFAULT_MAX_LAG, |margin| {
             CaptureClock::DEFAULT_MAX_LAG.min(margin / 2)
         });
-        let mut frames: Vec<_> = self
-            .read_socket(clock, now)
+        let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
+        if is_new_grant && self.kind == MediaKind::Video {
+            self.slice_checker.discard_frames();
+        }
+        let mut frames = self.read_socket(clock, now);
+        if self.kind != MediaKind::Audio {
+            frames = self.slice_checker.exchange_frames(now, frames);
+        }
+        let mut frames: Vec<_> = frames
             .into_iter()
             .filter_map(|frame| self.admit_frame(frame, max_lag))
             .collect();
         self.update_refusal(now);
-        let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
         if is_new_grant {
             self.grant_start_time = now;
             self.needs_keyframe = self.kind == MediaKind::Screen;
@@ -211,6 +220,7 @@ impl RtpInput {
     /// The chain can hold pictures from before the grant, so it is sent only if no keyframe follows.
     fn is_stored_chain_due(&self, now: LocalTime) -> bool {
         self.needs_keyframe
+            && !self.slice_checker.has_waiting_frames()
             && !self.sender_probe.may_have_ended(now)
             && (self.screen_chain.len() == 1
                 || self.is_screen_stalled(now)
@@ -280,7 +290,7 @@ impl RtpInput {
     /// Lists the input's current problem, or else any loss since the last call.
     pub fn report_problems(&mut self, now: LocalTime, diagnosis: &mut Diagnosis) {
         let kind = ProblemKind::from_input(self.kind);
-        let has_loss = self.selector.take_loss();
+        let has_loss = self.selector.take_loss() | std::mem::take(&mut self.slice_checker.has_loss);
         let locate = |problem: &str| format!("rtp://{}: {problem}", self.address);
         if let Some(problem) = self.describe_rejected_traffic(now) {
             diagnosis.report_problem(now, kind, locate(&problem));
