@@ -43,6 +43,7 @@ We first trusted a sample's size to 10%. It can be about 40% too high, which cos
 With a dense slide every 0.9 s, another model's two real runs lost 13.3% and 9.5% of the camera's frames, against 7.9% and 7.2% before.
 
 **Still open.** A host that needs over about 0.35 s for each slide can miss the limit: at a load average of 170, the real case had pictures of 6.8 s.
+`known_issue_slide_is_stale_if_each_takes_900_ms_to_encode` shows it in virtual time. Two such encodings and the channel alone exceed 2 s, so no order of packets helps.
 The other two known failures of H.264 screens were not changed. `links/blind-moving-screens` passed 440 of 440 new seeds in H.264, and `arbitration/cut-requesters-from-start` lost half of a camera's frames in 1 of about 24.
 With the station's own encoder, we could not reproduce the stale screen without echoes in over 400 further runs with uplink cuts, in slots of 2,500 and 5,000 kbit/s.
 `known_issue_film_with_rare_keyframes_is_stale_without_echoes` shows it for an outside encoder.

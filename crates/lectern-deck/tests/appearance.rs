@@ -333,3 +333,48 @@ fn damaged_image_of_a_visible_annotation_has_a_warning() {
         assert_eq!(render(true).is_some(), is_visible, "{entries}");
     }
 }
+
+/// Requires a warning, or the `expected_count` of dark pixels that PDFium draws.
+#[track_caller]
+fn assert_right_or_warned(page: &RenderedPage, expected_count: usize) {
+    assert!(
+        page.warning.is_some() || count_dark_pixels(page).abs_diff(expected_count) < 500,
+        "the page is wrong and has no warning"
+    );
+}
+
+/// The transfer function also applies outside the mask's bounding box (ISO 32000-1, section 11.6.5.2).
+#[test]
+#[should_panic(expected = "the page is wrong and has no warning")]
+fn known_issue_inverted_soft_mask_hides_what_is_outside_its_box() {
+    let resources = "/ExtGState<</S<</SMask<</S/Alpha/G 3 0 R\
+        /TR<</FunctionType 2/Domain[0 1]/C0[1]/C1[0]/N 1>>>>>>>>";
+    let form = "/Subtype/Form/BBox[0 0 100 100]/Group<</S/Transparency>>";
+    let content = format!("/S gs {PAGE_FILL}");
+    let page = render_page(resources, &content, "", &[(form, "0 0 50 50 re f")]);
+    assert_right_or_warned(&page, 480 * 270 - 50 * 50);
+}
+
+#[test]
+#[should_panic(expected = "the page is wrong and has no warning")]
+fn known_issue_jbig2_region_with_the_and_operator_is_not_drawn() {
+    let image = "/Subtype/Image/Width 8/Height 8/ColorSpace/DeviceGray/BitsPerComponent 1\
+        /Filter[/ASCIIHexDecode/JBIG2Decode]";
+    // A black page of 8x8 pixels, and a white MMR region of the same size.
+    let segments = "00000000 30 00 01 00000013 00000008 00000008 00000000 00000000 44 0000 \
+        00000001 26 00 01 00000013 00000008 00000008 00000000 00000000 01 01 ff>";
+    let content = "480 0 0 270 0 0 cm/X Do";
+    let page = render_page("/XObject<</X 3 0 R>>", content, "", &[(image, segments)]);
+    assert_right_or_warned(&page, 0);
+}
+
+#[test]
+#[should_panic(expected = "the page is wrong and has no warning")]
+fn known_issue_type_3_glyph_without_a_bounding_box_is_clipped() {
+    let resources = "/Font<</F<</Type/Font/Subtype/Type3/FontBBox[0 0 0 0]\
+        /FontMatrix[.001 0 0 .001 0 0]/CharProcs<</a 3 0 R>>/Encoding<</Differences[97/a]>>\
+        /FirstChar 97/LastChar 97/Widths[1000]>>>>";
+    let glyph = "1000 0 0 0 0 0 d1 0 0 1000 1000 re f";
+    let page = render_page(resources, "BT/F 50 Tf 99 99 Td(a)Tj ET", "", &[("", glyph)]);
+    assert_right_or_warned(&page, 50 * 50);
+}

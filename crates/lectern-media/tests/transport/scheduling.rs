@@ -167,3 +167,27 @@ fn slides_that_wait_for_a_sharp_keyframe_stay_fresh_in_any_fade() {
     let delay = get_max_screen_delay(&receptions, 2 * SECOND..4 * SECOND);
     assert!(delay < 2 * SECOND, "delay of {delay} us");
 }
+
+/// The change waits for the sharp keyframe that is being encoded, and then for its own encoding.
+#[test]
+#[should_panic(expected = "the screen was stale")]
+fn known_issue_slide_is_stale_if_each_takes_900_ms_to_encode() {
+    let create_frame = |time_ms, byte_count, reference_distance, is_change| SourceFrame {
+        encode_delay: 900 * MILLISECOND,
+        reference_distance,
+        is_change,
+        is_scene_change: false,
+        content_class: Some(ContentClass::Still),
+        ..create_slide(time_ms * MILLISECOND, byte_count)
+    };
+    let transmission = transmit_with_camera(vec![
+        create_slide(0, 60_000),
+        create_frame(2000, 300_000, 0, false),
+        create_frame(2010, 0, 0, true),
+        create_frame(2900, 75_000, 1, false),
+    ]);
+    let receptions = sweep_fade(&transmission, 3500 * MILLISECOND..4500 * MILLISECOND);
+    let delay = get_max_screen_delay(&receptions, 2 * SECOND..4 * SECOND);
+    assert!(delay < 3 * SECOND, "delay of {delay} us");
+    assert!(delay < 2 * SECOND, "the screen was stale: {delay} us");
+}
