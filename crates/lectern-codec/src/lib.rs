@@ -27,6 +27,6 @@ pub use pipeline::{
     create_pipeline,
 };
 pub use selector::CodecSelector;
-pub use slides::{SlideFiles, load_image};
+pub use slides::{ImageSnapshot, SlideFiles, load_image};
 pub use source::*;
 pub use transcoder::Transcoder;

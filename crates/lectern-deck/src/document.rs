@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use lectern_codec::{Picture, PictureSize, SlideFiles};
+use lectern_codec::{ImageSnapshot, Picture, PictureSize, SlideFiles};
 use serde::{Deserialize, Serialize};
 
 use crate::pdf::PdfFile;
@@ -44,7 +44,10 @@ impl Document {
     /// Opens the deck of `source`.
     pub fn from_source(source: &DeckSource) -> Result<Self, DeckError> {
         let document = Self(if source.is_directory() {
-            Content::Images(source.path.clone(), SlideFiles::list(&source.path)?)
+            let snapshot =
+                (source.snapshot.as_ref()).map(|file| ImageSnapshot::open(file.try_clone()?));
+            let files = SlideFiles::from_snapshot(&source.path, snapshot.transpose()?)?;
+            Content::Images(source.path.clone(), files)
         } else {
             Content::Pdf(source.path.clone(), PdfFile::open(source)?)
         });

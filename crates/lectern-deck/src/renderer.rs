@@ -176,13 +176,14 @@ struct WorkerProcess {
 impl WorkerProcess {
     fn spawn(program: &Path, priority: Priority, source: &DeckSource) -> io::Result<Self> {
         let (socket, worker_socket) = UnixStream::pair()?;
+        write_message(&mut &socket, &source.has_images)?;
         let child = Command::new(program)
             .arg0("lectern")
             .args([WORKER_SUBCOMMAND, "--", &(priority as u8).to_string()])
             .arg(&source.path)
-            .stdin(match source.is_directory() {
-                true => Stdio::null(),
-                false => source.open_snapshot()?.into(),
+            .stdin(match source.snapshot {
+                None => Stdio::null(),
+                Some(_) => source.open_snapshot()?.into(),
             })
             .stdout(OwnedFd::from(worker_socket))
             .stderr(Stdio::null())

@@ -6,18 +6,19 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lectern_codec::SlideFiles;
+use lectern_codec::{ImageSnapshot, SlideFiles};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use crate::{DeckError, MAX_DECK_BYTES};
 
-/// A directory of images, one image, or a snapshot of a PDF file.
+/// A directory of images or one image, with or without a snapshot, or a snapshot of a PDF file.
 ///
 /// The snapshot is in memory, so neither a later change of the file nor its disk affects the deck.
 #[derive(Clone)]
 pub struct DeckSource {
     pub(crate) path: PathBuf,
     pub(crate) snapshot: Option<Arc<File>>,
+    pub(crate) has_images: bool,
 }
 
 impl DeckSource {
@@ -25,8 +26,11 @@ impl DeckSource {
     pub fn read(path: &Path) -> Result<Self, DeckError> {
         let (metadata, path) = (path.metadata()?, std::path::absolute(path)?);
         if metadata.is_dir() || metadata.is_file() && SlideFiles::requires_deck(&path) {
-            let snapshot = None;
-            Ok(Self { path, snapshot })
+            Ok(Self {
+                path,
+                snapshot: None,
+                has_images: true,
+            })
         } else if !metadata.is_file() {
             Err(DeckError::UnknownFormat)
         } else if metadata.len() > MAX_DECK_BYTES {
@@ -40,15 +44,30 @@ impl DeckSource {
         let mut file = create_memory_file()?;
         io::copy(&mut content, &mut file)?;
         let snapshot = Some(Arc::new(file));
-        Ok(Self { path, snapshot })
+        Ok(Self {
+            path,
+            snapshot,
+            has_images: false,
+        })
+    }
+
+    /// Adds a snapshot of any images. If they exceed [`MAX_DECK_BYTES`] together, or one cannot be read,
+    /// they stay on their disk, and the renderer names the error.
+    pub fn copy_images(mut self) -> Result<Self, DeckError> {
+        if self.has_images {
+            let mut file = create_memory_file()?;
+            let result = ImageSnapshot::write_images(&self.path, MAX_DECK_BYTES, &mut file);
+            self.snapshot = result.ok().map(|()| file.into());
+        }
+        Ok(self)
     }
 
     /// Returns whether the deck is a directory of images, or one image.
     pub fn is_directory(&self) -> bool {
-        self.snapshot.is_none()
+        self.has_images
     }
 
-    /// Opens the snapshot of a PDF file, with its own file position.
+    /// Opens the snapshot, with its own file position.
     pub fn open_snapshot(&self) -> io::Result<File> {
         let file = self.snapshot.as_ref().ok_or(io::ErrorKind::IsADirectory)?;
         File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))

@@ -1,6 +1,7 @@
 //! The worker process, which answers requests about one deck.
 //!
-//! Its standard output is a socket for both directions. Its standard input is the snapshot of a PDF file.
+//! Its standard output is a socket for both directions. Its standard input is the snapshot of the deck.
+//! The first message says whether the deck consists of images.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -132,11 +133,12 @@ pub fn run_worker(nice_increment: u8, path: &Path) -> io::Result<()> {
         .build_global()
         .map_err(io::Error::other)?;
     let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut socket = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let source = DeckSource {
+        has_images: read_message(&mut socket)?,
         path: path.into(),
         snapshot: input.metadata()?.is_file().then(|| input.into()),
     };
-    let mut socket = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let mut document = None;
     while let Ok(request) = read_message(&mut socket) {
         let limits = TimeLimits::start();

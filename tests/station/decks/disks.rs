@@ -89,8 +89,18 @@ fn stalled_directories_are_reported_and_stop_neither_sound_nor_commands() {
 }
 
 #[test]
+fn unprepared_image_does_not_wait_for_a_stalled_disk() {
+    turn_image_deck_in_a_stall(0);
+}
+
+#[test]
 #[should_panic(expected = "an image waited for its stalled disk")]
-fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
+fn known_issue_image_of_a_deck_over_256_mib_waits_for_a_stalled_disk() {
+    turn_image_deck_in_a_stall(lectern_deck::MAX_DECK_BYTES - 100_000);
+}
+
+/// The last image is followed by `padding_bytes` zeros, which take no space.
+fn turn_image_deck_in_a_stall(padding_bytes: u64) {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let lecturer = start_on_disk(&mut network, "");
     fs::create_dir(network.get_path("disk/images")).unwrap();
@@ -99,6 +109,9 @@ fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
             "ffmpeg -f lavfi -i testsrc2=s=64x48 -frames:v 1500 disk/images/%04d.png",
         ),
     );
+    let path = network.get_path("disk/images/1500.png");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    (file.set_len(file.metadata().unwrap().len() + padding_bytes)).unwrap();
     lecturer.acquire_floor();
     lecturer.send_command("PUT", "/api/screen", json!({"screen": "disk/images"}));
     fs::write(network.get_path("stalled"), "").unwrap();
@@ -108,6 +121,9 @@ fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
         let mut problems = lecturer.get_state().problems.into_iter();
         problems.find(|problem| problem.message.contains("too slow"))
     });
+    if padding_bytes == 0 {
+        lecturer.wait_for_page(1400);
+    }
     let is_shown = (lecturer.get_state().shown_decks.into_iter().flatten())
         .any(|deck| deck.page == Some(1400));
     fs::remove_file(network.get_path("stalled")).unwrap();
@@ -139,7 +155,7 @@ pub(super) fn select_state_disk(network: &TestNetwork, name: &str) {
 }
 
 #[test]
-fn uploaded_image_that_a_mount_hid_is_read_again() {
+fn uploaded_image_that_a_mount_hides_is_shown() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     for name in ["mount-point", "disk"] {
         fs::create_dir(network.get_path(name)).unwrap();
@@ -152,17 +168,11 @@ fn uploaded_image_that_a_mount_hid_is_read_again() {
     select_state_disk(&network, "file");
     // This page is too far from the first to have been prepared.
     lecturer.turn_page(1400);
-    let has_failed =
-        || (lecturer.get_deck().problems.iter()).any(|problem| problem.contains("cannot be shown"));
-    wait_until("the page has failed", TIMEOUT, || {
-        has_failed().then_some(())
-    });
-    select_state_disk(&network, "disk");
-    wait_until("the page is read again", TIMEOUT, || {
-        (!has_failed()).then_some(())
-    });
     lecturer.acquire_floor();
     lecturer.wait_for_page(1400);
+    select_state_disk(&network, "disk");
+    wait_for_saved_page(&network, 1400);
+    assert_eq!(lecturer.get_deck().problems, [""; 0]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use lectern_types::MediaSet;
 use tungstenite::{Message, WebSocket};
 
 use super::*;
+use crate::network::run_to_success;
 
 impl DeckStation {
     fn open_capture(&self, kind: &str) -> WebSocket<TcpStream> {
@@ -58,6 +59,34 @@ fn closed_deck_leaves_the_air_while_the_screen_input_has_no_picture() {
     let mut capture = lecturer.open_capture("screen");
     assert_eq!(send_frame(&mut capture, create_picture_message()), None);
     viewer.wait_for_sources(slot_index, &[MediaKind::Screen]);
+}
+
+#[test]
+fn room_deck_returns_at_its_page_and_does_not_advance_after_an_upload() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::create_dir(network.get_path("images")).unwrap();
+    let command_line = "ffmpeg -f lavfi -i testsrc2=s=64x48 -frames:v 4 images/%d.png";
+    run_to_success(&mut network.create_command(command_line));
+    let options = "--screen-input images";
+    for has_restart in [false, true] {
+        let mut lecturer = DeckStation::start(&mut network, 0, options);
+        lecturer.turn_page(3);
+        for _ in 0..2 {
+            assert_eq!(lecturer.upload_deck(&create_blank_deck(2)).0, 200);
+        }
+        if has_restart {
+            lecturer.turn_page(2);
+            lecturer.kill_at_page(&network, 2);
+            lecturer = DeckStation::start(&mut network, 0, options);
+        }
+        lecturer.send_command("DELETE", "/api/deck", json!({}));
+        let deck = lecturer.get_deck();
+        assert_eq!(
+            (&*deck.name, deck.page, deck.is_advancing),
+            ("images", 3, false)
+        );
+        lecturer.kill_at_page(&network, 3);
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Finds the slides among the files of a directory, and orders them.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::image_file::{is_wrong_as_clip, load_page, read_image_header};
+use super::snapshot::ImageSnapshot;
 use crate::{CodecError, Picture, PictureSize};
 
 /// The extensions of slides. The format is read from a file's content.
@@ -26,33 +27,39 @@ pub struct SlideFiles {
     /// For each page, the index of its path, and its offset if it is a later page of a TIFF file.
     pages: Vec<(usize, Option<u64>)>,
     unsupported_paths: Vec<PathBuf>,
+    snapshot: Option<ImageSnapshot>,
 }
 
 impl SlideFiles {
     /// Lists `directory`, which may also be one image, and checks the header of each image.
     pub fn list(directory: &Path) -> Result<Self, CodecError> {
-        let mut paths: Vec<PathBuf> = std::path::absolute(directory)
-            .and_then(
-                |path| match path.is_file() && Self::has_image_extension(&path) {
-                    true => Ok(vec![path]),
-                    false => path.read_dir()?.map(|entry| Ok(entry?.path())).collect(),
-                },
-            )
-            .map_err(|cause| CodecError::UnreadableDirectory {
-                path: directory.to_owned(),
-                cause,
-            })?;
+        Self::from_snapshot(directory, None)
+    }
+
+    /// Like [`Self::list`], but reads nothing from the disk if it has a `snapshot` of `directory`.
+    pub fn from_snapshot(
+        directory: &Path,
+        snapshot: Option<ImageSnapshot>,
+    ) -> Result<Self, CodecError> {
+        let mut paths = match &snapshot {
+            Some(snapshot) => snapshot.list_paths(),
+            None => {
+                list_image_paths(directory).map_err(|cause| CodecError::UnreadableDirectory {
+                    path: directory.to_owned(),
+                    cause,
+                })?
+            }
+        };
         paths.sort_by_cached_key(|path| (get_natural_sort_key(path), path.clone()));
-        let unsupported_paths = paths
-            .extract_if(.., |path| is_visible_file(path, &UNSUPPORTED_EXTENSIONS))
-            .collect();
-        paths.retain(|path| is_visible_file(path, &SLIDE_EXTENSIONS));
+        let unsupported_paths = paths.extract_if(.., |path| !is_slide_file(path)).collect();
         if paths.is_empty() {
             return Err(CodecError::EmptyDirectory(directory.to_owned()));
         }
         let mut pages = Vec::new();
         for (index, path) in paths.iter().enumerate() {
-            let offsets = read_image_header(path)?.into_iter().map(Some);
+            let offsets = read_image_header(path, snapshot.as_ref())?
+                .into_iter()
+                .map(Some);
             pages.extend(
                 [None]
                     .into_iter()
@@ -64,6 +71,7 @@ impl SlideFiles {
             paths,
             pages,
             unsupported_paths,
+            snapshot,
         })
     }
 
@@ -81,7 +89,12 @@ impl SlideFiles {
     /// Applies [`crate::load_image`] to page `index`.
     pub fn load_page(&self, index: usize, bounds: PictureSize) -> Result<Picture, CodecError> {
         let (path_index, offset) = self.pages[index];
-        load_page(&self.paths[path_index], offset, bounds)
+        load_page(
+            &self.paths[path_index],
+            self.snapshot.as_ref(),
+            offset,
+            bounds,
+        )
     }
 
     /// Returns whether the regular file at `path` is a still image that a clip would show wrongly.
@@ -90,7 +103,7 @@ impl SlideFiles {
         _ = File::open(path).and_then(|file| file.take(PNG_HEADER_BYTES).read_to_end(&mut header));
         let is_animated_png = header.starts_with(b"\x89PNG")
             && header.windows(8).any(|bytes| bytes == b"\0\0\0\x08acTL");
-        is_visible_file(path, &SLIDE_EXTENSIONS)
+        is_slide_file(path)
             && !header.starts_with(b"GIF")
             && !is_animated_png
             && is_wrong_as_clip(path)
@@ -98,7 +111,7 @@ impl SlideFiles {
 
     /// Returns whether `path` is named like an image, of a supported format or not.
     pub fn has_image_extension(path: &Path) -> bool {
-        is_visible_file(path, &SLIDE_EXTENSIONS) || is_visible_file(path, &UNSUPPORTED_EXTENSIONS)
+        (is_slide_file(path) || has_visible_name(path, &UNSUPPORTED_EXTENSIONS)) && !path.is_dir()
     }
 
     /// Describes the images that are left out because of their format.
@@ -112,6 +125,23 @@ impl SlideFiles {
             "cannot use the image {path:?}{others}: the format is not supported; convert it to PNG or JPEG"
         ))
     }
+}
+
+/// Returns the absolute paths of the images in `directory`, which may also be one image.
+pub(super) fn list_image_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let path = std::path::absolute(directory)?;
+    if path.is_file() && SlideFiles::has_image_extension(&path) {
+        return Ok(vec![path]);
+    }
+    let paths = path.read_dir()?.map(|entry| Ok(entry?.path()));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| SlideFiles::has_image_extension(path));
+    Ok(paths)
+}
+
+/// Returns whether `path` is named like an image of a supported format.
+pub(super) fn is_slide_file(path: &Path) -> bool {
+    has_visible_name(path, &SLIDE_EXTENSIONS)
 }
 
 /// Returns the lowercase file stem with each number zero-padded, so that 2 < 03 < 10.
@@ -136,7 +166,7 @@ fn get_natural_sort_key(path: &Path) -> Vec<u8> {
 }
 
 /// Hidden files are excluded: macOS writes metadata named `._Slide 1.png` beside each image.
-fn is_visible_file(path: &Path, extensions: &[&str]) -> bool {
+fn has_visible_name(path: &Path, extensions: &[&str]) -> bool {
     let is_hidden = path
         .file_name()
         .is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
@@ -145,5 +175,4 @@ fn is_visible_file(path: &Path, extensions: &[&str]) -> bool {
         && extensions
             .iter()
             .any(|known| extension.eq_ignore_ascii_case(known))
-        && !path.is_dir()
 }

@@ -1,9 +1,7 @@
 //! Prepares a TIFF file for the `image` crate, which decodes only its first page and ignores `FillOrder`.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{BufReader, Cursor};
-use std::path::Path;
+use std::io::{Cursor, Read, Seek};
 
 use tiff::decoder::Decoder;
 use tiff::tags::Tag;
@@ -16,8 +14,8 @@ const LOW_BIT_FIRST_FILL_ORDER: u16 = 2;
 const BIG_TIFF_VERSION: u8 = 43;
 
 /// Returns the offset of the directory of each page after the first.
-pub(super) fn list_later_pages(path: &Path) -> ImageResult<Vec<u64>> {
-    let mut decoder = Decoder::new(BufReader::new(File::open(path)?))?;
+pub(super) fn list_later_pages(input: impl Read + Seek) -> ImageResult<Vec<u64>> {
+    let mut decoder = Decoder::new(input)?;
     let mut offsets = Vec::new();
     while decoder.more_images() {
         decoder.next_image()?;
@@ -29,15 +27,18 @@ pub(super) fn list_later_pages(path: &Path) -> ImageResult<Vec<u64>> {
     Ok(offsets)
 }
 
+/// Returns whether the TIFF file in `data` is big-endian, and the length of its offsets.
+pub(super) fn read_layout(data: &[u8]) -> (bool, usize) {
+    let is_big_endian = data.starts_with(b"MM");
+    match data.get(2 + usize::from(is_big_endian)) {
+        Some(&BIG_TIFF_VERSION) => (is_big_endian, 8),
+        _ => (is_big_endian, 4),
+    }
+}
+
 /// Makes the header of the TIFF file in `data` point to the directory at `offset`.
 pub(super) fn select_page(data: &mut [u8], offset: u64) -> ImageResult<()> {
-    let is_big_endian = data.starts_with(b"MM");
-    let version = data.get(2 + usize::from(is_big_endian));
-    let length = if version == Some(&BIG_TIFF_VERSION) {
-        8
-    } else {
-        4
-    };
+    let (is_big_endian, length) = read_layout(data);
     let field = data
         .get_mut(length..2 * length)
         .ok_or("its header is truncated")?;
@@ -70,6 +71,8 @@ pub(super) fn apply_fill_order(data: &mut [u8]) -> ImageResult<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
     use tiff::encoder::colortype::Gray8;
     use tiff::encoder::{TiffEncoder, TiffKind};
 

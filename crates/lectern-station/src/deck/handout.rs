@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lectern_codec::SlideFiles;
-use lectern_deck::{Priority, Renderer};
+use lectern_deck::{DeckSource, Isolation, Priority, Renderer};
 use lectern_types::PictureSize;
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
@@ -38,8 +38,10 @@ impl StationHandle {
             )
         };
         let (extension, file) = if source.is_directory() {
-            let renderer = Renderer::new(&source, &self.0.decks.isolation, Priority::Urgent);
-            ("zip", pack_images(&spec.path, &fingerprint, renderer))
+            (
+                "zip",
+                pack_images(&spec.path, &fingerprint, &self.0.decks.isolation),
+            )
         } else {
             ("pdf", source.open_snapshot().map_err(Into::into))
         };
@@ -54,7 +56,9 @@ impl StationHandle {
 }
 
 /// Leaves out every file of `directory` that is not a slide. Fails unless each slide is whole and is the one on air.
-fn pack_images(directory: &Path, expected: &Fingerprint, mut renderer: Renderer) -> Result<File> {
+fn pack_images(directory: &Path, expected: &Fingerprint, isolation: &Isolation) -> Result<File> {
+    // The files on the disk are packed, so the deck's snapshot is not what must be checked.
+    let mut renderer = Renderer::new(&DeckSource::read(directory)?, isolation, Priority::Urgent);
     for index in 0..renderer.read_summary()?.page_count {
         renderer.render_page(index, CHECK_SIZE)?;
     }

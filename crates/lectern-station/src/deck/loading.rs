@@ -98,7 +98,19 @@ impl Shared {
         }
         self.access_driver(|driver| {
             self.decks.apply_selection(selection)?;
-            driver.set_screen_settings(settings, clip, &mut deck)
+            let (mut is_turned, covered_page) = (false, driver.inputs.covered_page.take());
+            if let Some((deck, (path, index))) = deck.as_mut().zip(covered_page)
+                && origin == DeckOrigin::Configuration
+                && deck.spec.path == path
+            {
+                (deck.chosen_index, deck.page_index) = (index, index.min(deck.pages.len() - 1));
+                (deck.spec.slide_interval, is_turned) = (None, true);
+            }
+            driver.set_screen_settings(settings, clip, &mut deck)?;
+            if is_turned {
+                driver.save_position();
+            }
+            Ok(())
         })
     }
 
@@ -124,7 +136,10 @@ impl Shared {
         let path = spec.path.clone();
         let (fingerprint, source) = monitor
             .run_with_timeout(READ_TIMEOUT, move || {
-                (read_fingerprint(&path), DeckSource::read(&path))
+                (
+                    read_fingerprint(&path),
+                    DeckSource::read(&path).and_then(DeckSource::copy_images),
+                )
             })
             .map_err(|error| describe_error(&error))?;
         let source = source.map_err(|error| describe_error(&error))?;

@@ -126,7 +126,11 @@ impl OpenDeck {
     }
 
     /// Starts to save the position, if a restart restores this deck. It does not wait for the disk.
-    pub fn save_position(&mut self, state: &StateDirectory) {
+    pub fn save_position(
+        &mut self,
+        state: &StateDirectory,
+        covered_page: Option<(PathBuf, usize)>,
+    ) {
         let spec = &mut self.spec;
         if spec.origin == DeckOrigin::Settings {
             return;
@@ -143,6 +147,7 @@ impl OpenDeck {
                     station: state.get_station_id().into(),
                     aliases: state.list_aliases(),
                     path: spec.path.clone(),
+                    covered_page,
                     name: spec.name.clone(),
                     page_index: self.page_index,
                     shown_index: self.shown_index,

@@ -98,6 +98,7 @@ impl Shared {
             {
                 directory.discard();
             } else if upload.is_some() {
+                driver.inputs.covered_page = position.covered_page.clone();
                 upload = driver.replace_deck(upload.take());
             } else if let Some(deck) = &mut driver.inputs.deck
                 && deck.spec.path == position.path

@@ -51,6 +51,8 @@ pub(super) struct SavedPosition {
     pub is_uploaded: bool,
     /// The page that was on air last, which stands in if page `page_index` fails.
     pub shown_index: Option<usize>,
+    /// The path and the page index of the deck that returns when this upload is closed.
+    pub covered_page: Option<(PathBuf, usize)>,
 }
 
 /// The content of a PDF file, which outlasts its disk.
@@ -146,8 +148,6 @@ struct Storage {
     lock: Mutex<Option<HeldDirectory>>,
     /// The previous value of `lock`, if a mount has hidden it, until the new directory has a position.
     hidden_directory: Mutex<Option<HeldDirectory>>,
-    /// Whether the uploaded files were missing from `path`, and have been copied there.
-    is_copied: AtomicBool,
 }
 
 impl DeckDirectory {
@@ -168,7 +168,6 @@ impl DeckDirectory {
                 path,
                 lock: lock.map(HeldDirectory::new).into(),
                 hidden_directory: Mutex::default(),
-                is_copied: false.into(),
             }),
             writer: DiskWriter::new(state.clone()),
         }
@@ -205,11 +204,6 @@ impl DeckDirectory {
         (lock_mutex(&self.storage.lock).as_ref()).is_some_and(|lock| {
             lock.is_hidden() || marker_path.try_exists().is_ok_and(|exists| !exists)
         })
-    }
-
-    /// Returns whether missing files have been copied to their path since the last call.
-    pub(super) fn take_copied_flag(&self) -> bool {
-        self.storage.is_copied.swap(false, Ordering::Relaxed)
     }
 
     /// Replaces the saved position, and keeps the directory from now on.
@@ -291,7 +285,6 @@ impl Storage {
             let (file, write_time) = (File::open(entry.path())?, entry.metadata()?.modified()?);
             self.copy_file(file, write_time, &deck_path.join(entry.file_name()))?;
         }
-        self.is_copied.store(true, Ordering::Relaxed);
         Ok(())
     }
 

@@ -199,17 +199,11 @@ impl DeckThread {
         }
     }
 
-    /// Saves an upload again if its directory is missing, as after a mount, and reads again the images that failed meanwhile.
+    /// Saves an upload again if its directory is missing, as after a mount.
     fn check_upload(&self) -> Option<()> {
-        let (directory, has_failed_page) = self.access_deck(|deck| {
-            let has_failed_page = (0..deck.pages.len()).any(|index| deck.has_failed(index));
-            (deck.spec.directory.clone(), has_failed_page)
-        })?;
-        let directory = directory?;
+        let directory = self.access_deck(|deck| deck.spec.directory.clone())??;
         if directory.is_missing() {
             self.access_driver(Driver::save_position)?;
-        } else if has_failed_page && directory.take_copied_flag() {
-            self.reload_deck(false)?;
         }
         Some(())
     }

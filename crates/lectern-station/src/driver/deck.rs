@@ -66,6 +66,12 @@ impl Driver {
                 None => self.is_screen_requested() && !is_captured,
             };
         }
+        if let Some(deck) = &self.inputs.deck
+            && deck.spec.origin != DeckOrigin::Upload
+        {
+            self.inputs.covered_page = (deck.spec.slide_interval.is_none())
+                .then(|| (deck.spec.path.clone(), deck.chosen_index));
+        }
         let old_deck = self.replace_deck(upload);
         if is_captured {
             self.restart_screen();
@@ -170,7 +176,7 @@ impl Driver {
 
     pub fn save_position(&mut self) {
         if let Some(deck) = &mut self.inputs.deck {
-            deck.save_position(&self.state_directory);
+            deck.save_position(&self.state_directory, self.inputs.covered_page.clone());
         }
     }
 

@@ -91,6 +91,8 @@ pub(crate) struct Inputs {
     pub ingests: Vec<IngestInput>,
     /// Replaces the screen's origin, and is itself replaced by a client's capture.
     pub deck: Option<OpenDeck>,
+    /// The path and the page index of the deck that an upload has replaced, unless it advanced by itself.
+    pub covered_page: Option<(std::path::PathBuf, usize)>,
     pub lifecycle: SourceLifecycle,
     pub capture_claims: CaptureClaims,
     pub sent_pictures: [Option<SentPicture>; MediaKind::ALL.len()],
@@ -117,6 +119,7 @@ impl Inputs {
             by_kind: Default::default(),
             ingests: Vec::new(),
             deck: None,
+            covered_page: None,
             lifecycle: SourceLifecycle::default(),
             capture_claims: CaptureClaims::default(),
             is_stall_announced: false,
