@@ -103,6 +103,29 @@ fn withdrawal_is_not_confirmed_as_stored_before_the_station_has_stored_it() {
 }
 
 #[test]
+fn backup_that_is_restored_after_a_restart_replaces_no_newer_question() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let address = network.allocate_address();
+    let mut station = start_classroom(&mut network, address);
+    let [backup, _] = ["Older", "Newer"].map(|text| {
+        send_as_student(address, "POST", "/api/questions", json!({"text": text}));
+        fs::read(find_records_path(&network)).unwrap()
+    });
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    let station = start_classroom(&mut network, address);
+    wait_until("the questions are restored", TIMEOUT, || {
+        let text = station.client.get_text("/api/classroom").unwrap();
+        text.contains("Newer").then_some(())
+    });
+    let path = find_records_path(&network);
+    fs::write(network.get_path("backup"), backup).unwrap();
+    fs::rename(network.get_path("backup"), &path).unwrap();
+    wait_until("the disk has the newer question again", TIMEOUT, || {
+        (String::from_utf8_lossy(&fs::read(&path).unwrap()).contains("Newer")).then_some(())
+    });
+}
+
+#[test]
 fn start_a_day_after_the_last_write_deletes_the_students_data() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let address = network.allocate_address();

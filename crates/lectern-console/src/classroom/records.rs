@@ -32,7 +32,8 @@ pub(crate) struct ClassroomRecords {
     pub answers: BallotBox,
     station: StationHandle,
     file: Mutex<DatedFile>,
-    has_written: AtomicBool,
+    /// Whether records have been restored or written, which other content of the file would lack.
+    has_records: AtomicBool,
     /// Content that was too old, and its time of writing. A wall clock that was ahead may be corrected.
     expired_content: Mutex<Option<(Vec<u8>, SystemTime)>>,
 }
@@ -44,7 +45,7 @@ impl ClassroomRecords {
             answers: BallotBox::default(),
             file: Mutex::new(station.open_state_file(FILE_NAME)),
             expired_content: Mutex::default(),
-            has_written: AtomicBool::new(false),
+            has_records: AtomicBool::new(false),
             station,
         };
         records.follow_station();
@@ -67,8 +68,11 @@ impl ClassroomRecords {
         let result = file.restore_content(|content| self.restore_content(content));
         let mut needs_write = result.is_some_and(|result| {
             result == RestoreResult::Restored && self.lock_expired_content().is_some()
-                || self.has_written.load(Ordering::Relaxed)
+                || self.has_records.load(Ordering::Relaxed)
         });
+        if result == Some(RestoreResult::Restored) {
+            self.has_records.store(true, Ordering::Relaxed);
+        }
         let expired_content = (self.lock_expired_content())
             .take_if(|(_, write_time)| write_time.elapsed().unwrap_or_default() < MAX_AGE);
         needs_write |= expired_content.is_some_and(|(bytes, _)| self.merge_records(&bytes));
@@ -157,7 +161,7 @@ impl ClassroomRecords {
     }
 
     fn write_records(&self, file: &DatedFile) -> WriteId {
-        self.has_written.store(true, Ordering::Relaxed);
+        self.has_records.store(true, Ordering::Relaxed);
         let stored = StoredClassroom {
             questions: self.questions.clone_entries(),
             ballots: self.answers.clone_ballots(),
