@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
+use crate::seminar_end::SeminarEndDetector;
 use crate::stream_context::StreamContext;
 use crate::wall_clock::WallClock;
 
@@ -186,9 +187,10 @@ impl Queue {
         (!messages.is_empty() || !is_closed).then_some(messages)
     }
 
-    /// Has [`Self::take_backlog`] return `wall_clock` in its context.
-    pub(crate) fn set_wall_clock(&self, wall_clock: WallClock) {
-        self.lock_last_batch().context.wall_clock = wall_clock;
+    /// Has [`Self::take_backlog`] return `wall_clock` and `end_detector` in its context.
+    pub(crate) fn set_writer_state(&self, wall_clock: WallClock, end_detector: SeminarEndDetector) {
+        let context = &mut self.lock_last_batch().context;
+        (context.wall_clock, context.end_detector) = (wall_clock, end_detector);
     }
 
     /// Takes the waiting messages away from a writer that has stalled or failed, after those that it has not stored.

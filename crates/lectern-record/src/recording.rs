@@ -13,7 +13,7 @@ use lectern_types::{
 use crate::chain::Chain;
 use crate::element::SegmentInfo;
 use crate::event::Change;
-use crate::event_log::EventLog;
+use crate::event_log::{EventLog, MIN_OUTAGE};
 use crate::file::{ClosedFile, RecordingFile};
 use crate::reorder::ReorderQueue;
 use crate::repeater::ScreenRepeater;
@@ -33,6 +33,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
 const MAX_BACKLOG_RETRY_COUNT: u32 = 4;
 
+/// The state of a turn's first file in a seminar. The loss before a later file shows in the end of its predecessor.
+#[derive(Clone, Copy)]
+pub(crate) enum FirstFile {
+    NotAttempted,
+    /// The disk has refused the frames from this capture time on.
+    Refused(LocalTime),
+    Written,
+}
+
 /// The recording of one grant.
 pub(crate) struct Recording {
     pub grant: GrantId,
@@ -43,6 +52,7 @@ pub(crate) struct Recording {
     pub event_log: EventLog,
     /// Gives a new file the track of a stream that has no frame yet.
     pub declared_keyframe: Option<OutputFrame>,
+    pub first_file: FirstFile,
     reorder_queue: ReorderQueue,
     speaker_name: Arc<str>,
     timelines: [Timeline; MediaKind::ALL.len()],
@@ -70,6 +80,7 @@ impl Recording {
             is_suspended: false,
             event_log: EventLog::default(),
             declared_keyframe: None,
+            first_file: FirstFile::NotAttempted,
             reorder_queue: ReorderQueue::default(),
             speaker_name,
             timelines: MediaKind::ALL.map(Timeline::new),
@@ -318,19 +329,26 @@ impl Recording {
             }
             previous_file => {
                 previous_file.map(RecordingFile::close).transpose()?;
-                let Some(start_time) = new_frames.iter().map(|frame| frame.capture_time).min()
+                let Some(frame_time) = new_frames.iter().map(|frame| frame.capture_time).min()
                 else {
                     return Ok(0);
                 };
+                let start_time = self.start_file(frame_time);
+                let outage = (start_time < frame_time).then(|| Change::Outage {
+                    duration_ms: (frame_time - start_time).as_millis() as u64,
+                });
                 let info = SegmentInfo {
                     speaker_name: &self.speaker_name,
                     turn_id: self.grant.nonce,
                     start_time: wall_clock.convert_to_system_time(start_time),
                 };
-                let initial_changes = initial_state.into_iter().map(|change| (start_time, change));
+                let initial_changes = initial_state
+                    .into_iter()
+                    .chain(outage)
+                    .map(|change| (start_time, change));
                 // An outage that ended with the first frame precedes this file.
                 let changes = changes.into_iter().filter(|(time, change)| {
-                    *time >= start_time || !matches!(change, Change::Outage { .. })
+                    *time >= frame_time || !matches!(change, Change::Outage { .. })
                 });
                 // The file has an audio track even if this batch is too short to have an audio frame.
                 let audio_frames = &self.chains[MediaKind::Audio as usize].frames[..];
@@ -344,7 +362,18 @@ impl Recording {
             }
         };
         self.open_file = Some((file, Instant::now()));
+        self.first_file = FirstFile::Written;
         Ok(byte_count)
+    }
+
+    /// Returns the start of a new file whose first frame has `frame_time`. It includes the turn's start if the disk refused that.
+    fn start_file(&mut self, frame_time: LocalTime) -> LocalTime {
+        match self.first_file {
+            FirstFile::NotAttempted => self.first_file = FirstFile::Refused(frame_time),
+            FirstFile::Refused(time) if frame_time - time > MIN_OUTAGE => return time,
+            _ => {}
+        }
+        frame_time
     }
 
     /// Finishes the open file, which a later frame continues.

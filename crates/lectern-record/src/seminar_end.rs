@@ -17,7 +17,7 @@ pub(crate) struct SeminarEnd {
     pub is_commanded: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SeminarEndDetector {
     end_count: u32,
     pending_end: Option<SeminarEnd>,
@@ -27,14 +27,19 @@ pub(crate) struct SeminarEndDetector {
     has_seen_seminar: bool,
     /// The turns that were on air when the presenter ended the seminar, until the next one starts.
     outlasting_grants: Vec<GrantId>,
+    /// The turns that an earlier process recorded after that end.
+    later_grants: Vec<GrantId>,
 }
 
 impl SeminarEndDetector {
-    /// Returns a detector for which the ends up to `state` have been handled.
-    pub(crate) fn from_state(state: &StateView) -> Self {
+    /// Returns a detector that continues from the earlier `state`, whose ends have been handled.
+    pub(crate) fn rewind_to_state(self, state: &StateView) -> Self {
+        let end_count = state.seminar.end_count;
+        let is_same_end = state.seminar.is_over && end_count == self.end_count;
         Self {
-            end_count: state.seminar.end_count,
-            ..Self::default()
+            end_count,
+            pending_end: None,
+            ..if is_same_end { self } else { Self::default() }
         }
     }
 
@@ -57,7 +62,15 @@ impl SeminarEndDetector {
     }
 
     /// Notes who stays on air after the presenter's end, also if that preceded this process.
-    pub(crate) fn track_grants(&mut self, now: LocalTime, floor: &FloorView, state: &StateView) {
+    ///
+    /// `was_recorded_after_end` tells whether an earlier process recorded a turn outside any seminar.
+    pub(crate) fn track_grants(
+        &mut self,
+        now: LocalTime,
+        floor: &FloorView,
+        state: &StateView,
+        was_recorded_after_end: impl Fn(GrantId) -> bool,
+    ) {
         let held_grants = Vec::from_iter(floor.slots.iter().filter_map(|slot| match slot {
             SlotState::Held(holder) => Some(holder.grant),
             _ => None,
@@ -68,14 +81,29 @@ impl SeminarEndDetector {
         if !state.seminar.is_over {
             self.has_seen_seminar |= state.presenter.is_some();
             self.outlasting_grants.clear();
+            self.later_grants.clear();
         } else if let Some(presenter) = state.presenter.filter(|_| state.chair.is_ended) {
             let is_first_report = self.outlasting_grants.is_empty() || self.has_missed_seminar(now);
             for grant in held_grants {
-                if (is_first_report || grant == presenter) && !self.has_outlasted_seminar(grant) {
+                if self.has_outlasted_seminar(grant) {
+                    continue;
+                } else if grant == presenter {
                     self.outlasting_grants.push(grant);
+                } else if is_first_report && !self.later_grants.contains(&grant) {
+                    match self.has_missed_seminar(now) && was_recorded_after_end(grant) {
+                        true => self.later_grants.push(grant),
+                        false => self.outlasting_grants.push(grant),
+                    }
                 }
             }
+            // The earlier process has handled the end that this one learns of now.
+            self.pending_end.take_if(|_| !self.later_grants.is_empty());
         }
+    }
+
+    /// Returns the turns whose recording continues that of an earlier process after the end.
+    pub(crate) fn get_later_grants(&self) -> &[GrantId] {
+        &self.later_grants
     }
 
     /// Returns whether this process is hearing its first speakers, and no running seminar among them.

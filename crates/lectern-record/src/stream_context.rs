@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lectern_types::{FloorView, MediaKind, OutputFrame, SlotState, StateView};
 
 use crate::queue::Payload;
+use crate::seminar_end::SeminarEndDetector;
 use crate::wall_clock::WallClock;
 
 /// It exceeds the reference chains of four screens and four cameras.
@@ -18,6 +19,8 @@ pub(crate) struct StreamContext {
     pub frames: Vec<(Arc<str>, OutputFrame)>,
     /// The first writer's dates, which a step of the system clock has not changed.
     pub wall_clock: WallClock,
+    /// The first writer's knowledge of who stayed on air after the end of a seminar.
+    pub end_detector: SeminarEndDetector,
 }
 
 impl StreamContext {

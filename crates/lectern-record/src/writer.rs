@@ -10,7 +10,8 @@ use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, State
 use crate::directory::probe_directory;
 use crate::event::Change;
 use crate::queue::{Batch, Message, Payload, Queue};
-use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
+use crate::reader::was_recorded_outside_seminar;
+use crate::recording::{FirstFile, MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::seminar_end::{MAX_END_REPORT_DELAY, SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
 use crate::wall_clock::WallClock;
@@ -88,7 +89,7 @@ impl Writer {
             for message in messages {
                 self.handle_message(message);
             }
-            queue.set_wall_clock(self.wall_clock.clone());
+            queue.set_writer_state(self.wall_clock.clone(), self.end_detector.clone());
             self.advance_time(self.estimate_time());
             for index in 0..self.recordings.len() {
                 if self.recordings[index].write_time <= Instant::now() {
@@ -119,7 +120,7 @@ impl Writer {
         };
         self.wall_clock = context.wall_clock;
         if let Some(views) = &context.views {
-            self.end_detector = SeminarEndDetector::from_state(&views.1);
+            self.end_detector = context.end_detector.rewind_to_state(&views.1);
         }
         let frames = context.frames.into_iter();
         let frames = frames.map(|(speaker_name, frame)| Payload::Frame {
@@ -334,12 +335,23 @@ impl Writer {
                     playout_delay.unwrap_or_default(),
                 );
                 self.end_detector
-                    .track_grants(message.output_time, &views.0, &views.1);
-                // A station that has just started learns of an earlier end after its first frames.
+                    .track_grants(message.output_time, &views.0, &views.1, |grant| {
+                        was_recorded_outside_seminar(&self.directory, grant.nonce)
+                    });
+                // A station that has just started learns of an earlier end after its first frames,
+                // and a presenter that has restarted repeats its end after its first frames.
                 for ScheduledRecording { recording, .. } in &mut self.recordings {
-                    recording.is_suspended |=
-                        self.end_detector.has_missed_seminar(message.output_time)
-                            && self.end_detector.has_outlasted_seminar(recording.grant);
+                    let is_new = message.output_time - recording.start_time <= MAX_END_REPORT_DELAY
+                        && !self.end_detector.is_end_pending();
+                    recording.is_suspended |= (is_new
+                        || self.end_detector.has_missed_seminar(message.output_time))
+                        && self.end_detector.has_outlasted_seminar(recording.grant);
+                }
+                for grant in self.end_detector.get_later_grants().to_vec() {
+                    self.previous_end = None;
+                    if let Some(recording) = self.find_recording(grant) {
+                        recording.is_suspended = false;
+                    }
                 }
                 self.views = Some(views);
                 self.continue_seminar(message.output_time);
@@ -402,6 +414,7 @@ impl Writer {
         while self.recordings[index].recording.get_pending_frame_count() > 0 {
             self.write_recording(index, Duration::ZERO);
         }
+        self.recordings[index].recording.first_file = FirstFile::NotAttempted;
         self.start_disk_operation();
         if let Err(error) = self.recordings[index].recording.end_file() {
             self.report_failure(0, &error);
@@ -705,6 +718,71 @@ mod tests {
             .path();
         let contents = crate::read_contents(std::fs::File::open(path).unwrap()).unwrap();
         assert_eq!(contents.frames[MediaKind::Audio as usize].len(), 1000);
+    }
+
+    /// Records 10 s of a turn that the disk refuses, and then 1 s of the turn `nonce`. Returns the outages.
+    fn record_after_refusal(nonce: u64) -> Vec<std::ops::Range<u64>> {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("recordings");
+        let mut writer = Writer::new(directory.clone(), SharedStatus::default());
+        std::fs::write(&directory, "not a directory").unwrap();
+        for mut frame in (0..1100).map(build_frame) {
+            let index = frame.index.0;
+            if index >= 1000 {
+                frame.grant.nonce = nonce;
+            }
+            writer.handle_message(build_message(frame));
+            if index <= 1000 && index % 100 == 0 {
+                writer.write_recording(0, Duration::ZERO);
+            }
+        }
+        std::fs::remove_file(&directory).unwrap();
+        writer.end_files();
+        let entries = directory.read_dir().unwrap();
+        let summaries = entries.map(|entry| read_summary(&entry.unwrap().path()).unwrap());
+        Vec::from_iter(summaries.flat_map(|summary| summary.outages_ms))
+    }
+
+    #[test]
+    fn start_of_a_turn_that_the_disk_refused_is_an_outage() {
+        assert_eq!(
+            record_after_refusal(GRANT.nonce).first(),
+            Some(&(0..10_000))
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the refused turn is no outage")]
+    fn known_issue_turn_that_the_disk_refused_whole_is_no_outage() {
+        let outages = record_after_refusal(GRANT.nonce + 1);
+        assert!(!outages.is_empty(), "the refused turn is no outage");
+    }
+
+    #[test]
+    fn speaker_who_went_on_air_after_the_end_is_rescued() {
+        let [directory, rescue_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (mut floor, mut state) = (FloorView::default(), StateView::default());
+        let presenter = GrantId {
+            slot: Slot::ALL[1],
+            nonce: 2,
+        };
+        (state.seminar.is_over, state.chair.is_ended, state.presenter) =
+            (true, true, Some(presenter));
+        let queue = Queue::default();
+        for (index, grant) in [(0, presenter), (1000, GRANT)] {
+            let name = "Namur".into();
+            floor.slots[grant.slot.index()] = SlotState::Held(Holder { grant, name });
+            queue.push_message(Message {
+                payload: Payload::Views((floor.clone(), state.clone()).into()),
+                ..build_message(build_frame(index))
+            });
+        }
+        queue.close_queue();
+        Writer::new(directory.path().into(), SharedStatus::default()).process_queue(&queue);
+        queue.push_message(build_message(build_frame(1001)));
+        Writer::new(rescue_directory.path().into(), SharedStatus::default())
+            .process_backlog(queue.take_backlog());
+        assert_eq!(rescue_directory.path().read_dir().unwrap().count(), 1);
     }
 
     #[test]

@@ -140,6 +140,43 @@ fn station_that_starts_after_the_end_does_not_record_those_who_stay_on_air() {
     assert_eq!(record_seminars(script), []);
 }
 
+#[test]
+fn restart_continues_to_record_only_a_speaker_who_went_on_air_after_the_end() {
+    for (guest_start_ms, expected_file_count) in [(1000, 2), (15_000, 3)] {
+        let directory = tempfile::tempdir().unwrap();
+        for (start_ms, end_ms) in [(guest_start_ms, 8000), (0, 200)] {
+            let mut script = Script::default();
+            add_speech(&mut script, 0, 0, 12);
+            if start_ms < end_ms {
+                add_speech(&mut script, 1, start_ms, 10);
+            }
+            report_end(&mut script, end_ms, true, true);
+            script.change_views(end_ms, |_, state| state.presenter = Some(get_grant(0)));
+            if start_ms >= end_ms {
+                add_speech(&mut script, 1, start_ms, 10);
+            }
+            script.record_to(directory.path());
+        }
+        assert_eq!(
+            directory.path().read_dir().unwrap().count(),
+            expected_file_count
+        );
+    }
+}
+
+#[test]
+fn presenter_who_repeats_its_end_under_a_new_grant_is_not_recorded() {
+    let mut script = Script::default();
+    script.change_views(0, |_, state| state.presenter = Some(get_grant(0)));
+    add_speech(&mut script, 0, 0, 10);
+    report_end(&mut script, 8000, true, true);
+    script.end_turn(10_000, 0);
+    script.change_views(10_000, |_, state| state.presenter = None);
+    add_speech(&mut script, 1, 18_000, 10);
+    script.change_views(19_000, |_, state| state.presenter = Some(get_grant(1)));
+    assert_eq!(record_seminars(script), [(8, 1)]);
+}
+
 /// The second process starts at once, so its clock is 20 s behind the end of the first one's file.
 #[test]
 fn seminars_of_two_processes_stay_apart_even_if_the_clock_is_behind() {

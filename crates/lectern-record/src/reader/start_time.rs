@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 use lectern_types::SeminarId;
 
 use super::header::read_header;
-use super::{read_contents, read_summary};
+use super::{FileSummary, read_contents, read_summary};
 use crate::event::Change;
+use crate::seminar_end::MAX_END_REPORT_DELAY;
 
 /// The mean time from the last frame to the last write.
 const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -82,6 +83,25 @@ pub(crate) fn find_clock_id(directory: &Path, turn_id: u64) -> Option<u32> {
         Change::Clock(id) => Some(id),
         _ => None,
     })
+}
+
+/// Returns whether the recording of `turn_id` went on last while no seminar ran, and no end stopped it.
+pub(crate) fn was_recorded_outside_seminar(directory: &Path, turn_id: u64) -> bool {
+    let mut summaries = list_recent_files(directory)
+        .filter(|(_, path)| read_end(path).is_some_and(|(_, id)| id == Some(turn_id)))
+        .filter_map(|(_, path)| read_summary(&path).ok());
+    let find_answer = |summary: FileSummary| {
+        // Files up to release 0.4.0 name no seminar, and a short one may precede the report of an end.
+        if summary.clock_id.is_none()
+            || summary.seminar_end_time.is_some()
+            || !summary.seminar_ids.is_empty()
+        {
+            return Some(false);
+        }
+        let is_long = Duration::from_millis(summary.duration_ms) > MAX_END_REPORT_DELAY;
+        (is_long || summary.previous_seminar_end_time.is_some()).then_some(true)
+    };
+    summaries.find_map(find_answer).unwrap_or(false)
 }
 
 /// Returns the end of the newest recording of the seminar `id`, if it starts over [`MAX_OVERLAP`] after `time`.
