@@ -23,4 +23,7 @@ That reads those files whole at the first list of each process. The seminar's st
 A model read that two files which do not overlap by their clocks needed half of the shorter one's sound in common, a guard against replayed clips. Two campuses that shared less played that part twice.
 The half is now taken of the packets in the overlap that the offset implies (`short_common_part_aligns_two_campuses_unless_it_is_a_replayed_clip`).
 
+A fifth tester's two consecutive seminars became four, because the ends on both clocks cut the files, and a part without a common turn stayed apart. Parts with the ID of a seminar that two clocks recorded are now joined, unless one clock has a user's end between them
+(`two_seminars_of_two_campuses_stay_two_at_every_difference_of_the_clocks`). An outage that the other campus's file fills was also still marked for its speaker (`outage_that_another_file_of_its_turn_fills_is_not_listed`).
+
 **Test.** `turn_that_only_the_second_campus_recorded_moves_with_its_other_files`, `second_recording_of_a_turn_is_aligned_although_its_clock_is_ahead` and `turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once`.

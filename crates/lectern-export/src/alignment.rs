@@ -126,7 +126,7 @@ fn date_next_file(
     })
 }
 
-fn is_same_turn(file: &SeminarFile, other: &SeminarFile) -> bool {
+pub(crate) fn is_same_turn(file: &SeminarFile, other: &SeminarFile) -> bool {
     file.summary.turn_id.is_some() && file.summary.turn_id == other.summary.turn_id
 }
 

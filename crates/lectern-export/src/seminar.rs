@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use lectern_record::{FileSummary, MIN_OUTAGE, ShownTitle};
 use lectern_types::SeminarId;
 
-use crate::alignment::has_other_clock;
+use crate::alignment::{has_other_clock, has_same_clock, is_same_turn};
 
 /// A turn that starts this long after all earlier ones ended begins a new seminar.
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
@@ -81,9 +81,7 @@ impl Seminar {
         };
         let spans = seminar.files.iter().map(|file| seminar.get_span_ms(file));
         seminar.duration_ms = spans.map(|span| span.end).max().unwrap_or(0);
-        let received = seminar.files.iter().flat_map(|file| {
-            subtract_ranges(seminar.get_span_ms(file), seminar.list_outages_ms(file))
-        });
+        let received = (seminar.files.iter()).flat_map(|file| seminar.list_received_ms(file));
         seminar.gaps_ms = subtract_ranges(0..seminar.duration_ms, received.collect());
         seminar.outages = seminar.find_outages();
         seminar
@@ -168,6 +166,10 @@ impl Seminar {
         )
     }
 
+    fn list_received_ms(&self, file: &SeminarFile) -> Vec<Range<u64>> {
+        subtract_ranges(self.get_span_ms(file), self.list_outages_ms(file))
+    }
+
     fn find_outages(&self) -> Vec<Outage> {
         let is_long = |length_ms| Duration::from_millis(length_ms) > MIN_OUTAGE;
         // A gap is a break, except while a speaker was lost.
@@ -189,9 +191,18 @@ impl Seminar {
                 speaker_name: None,
             })
             .collect();
-        for file in &self.files {
+        for (index, file) in self.files.iter().enumerate() {
+            let mut excluded_ms = self.gaps_ms.clone();
+            for (other_index, other) in self.files.iter().enumerate() {
+                // Another file of the turn fills an outage, or has listed it.
+                if is_same_turn(file, other) && other_index < index {
+                    excluded_ms.push(self.get_span_ms(other));
+                } else if is_same_turn(file, other) {
+                    excluded_ms.extend(self.list_received_ms(other));
+                }
+            }
             let ranges = self.list_outages_ms(file).into_iter();
-            let ranges = ranges.flat_map(|range| subtract_ranges(range, self.gaps_ms.clone()));
+            let ranges = ranges.flat_map(|range| subtract_ranges(range, excluded_ms.clone()));
             outages.extend(
                 ranges
                     .filter(|range| is_long(get_length(range)))
@@ -270,7 +281,7 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         }
     }
     let mut seminars: Vec<Seminar> = Vec::new();
-    for files in groups {
+    for files in join_campus_groups(groups) {
         let previous_title = seminars.last().map_or("", |seminar| &seminar.title);
         let title = select_title(&files, previous_title).map(|title| title.text.clone());
         seminars.push(Seminar::new(files, title.unwrap_or_default()));
@@ -278,11 +289,55 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
     seminars
 }
 
+/// Joins the parts into which the ends on two campuses' clocks have cut one seminar.
+fn join_campus_groups(groups: Vec<Vec<SeminarFile>>) -> Vec<Vec<SeminarFile>> {
+    let (mut clock_ids, mut shared_ids) = (BTreeMap::new(), BTreeSet::new());
+    for file in groups.iter().flatten() {
+        if let (Some(id), Some(clock_id)) = (get_own_id(file), file.summary.clock_id)
+            && *clock_ids
+                .entry((id, file.summary.turn_id))
+                .or_insert(clock_id)
+                != clock_id
+        {
+            shared_ids.insert(id);
+        }
+    }
+    let is_same_seminar = |earlier: &[SeminarFile], later: &[SeminarFile]| {
+        let mut pairs = (earlier.iter())
+            .filter(|first| get_own_id(first).is_some_and(|id| shared_ids.contains(&id)))
+            .flat_map(|first| later.iter().map(move |second| (first, second)))
+            .filter(|(first, second)| get_own_id(first) == get_own_id(second))
+            .peekable();
+        pairs.peek().is_some()
+            && !pairs.any(|(first, second)| {
+                has_same_clock(first, second)
+                    && is_commanded_end_between(
+                        std::slice::from_ref(first),
+                        std::slice::from_ref(second),
+                    )
+            })
+    };
+    let mut joined_groups: Vec<Vec<SeminarFile>> = Vec::new();
+    for files in groups {
+        match (joined_groups.iter_mut()).rfind(|group| is_same_seminar(group, &files)) {
+            Some(group) => {
+                group.extend(files);
+                group.sort_by_key(|file| file.summary.start_time);
+            }
+            None => joined_groups.push(files),
+        }
+    }
+    joined_groups
+}
+
+fn get_own_id(file: &SeminarFile) -> Option<SeminarId> {
+    file.summary.seminar_ids.first().copied()
+}
+
 /// Returns whether `later` continues the unended seminar of `earlier` on a clock that is days ahead.
 ///
 /// Other seminars may be dated between the two, once the clock is right again.
 fn is_continued_after_clock_step(earlier: &[SeminarFile], later: &[SeminarFile]) -> bool {
-    let get_own_id = |file: &SeminarFile| file.summary.seminar_ids.first().copied();
     let [last_id, next_id] = [
         earlier.iter().rev().find_map(get_own_id),
         later.iter().find_map(get_own_id),
@@ -355,13 +410,8 @@ fn find_id(files: &[SeminarFile]) -> Option<SeminarId> {
 /// A station that missed an end takes the next ID for another one of its seminar. So IDs that are
 /// only related do not outweigh a break with a new title.
 fn compare_ids(first: &[SeminarFile], second: &[SeminarFile]) -> Option<bool> {
-    let collect_own_ids = |files: &[SeminarFile]| {
-        BTreeSet::from_iter(
-            files
-                .iter()
-                .filter_map(|file| file.summary.seminar_ids.first().copied()),
-        )
-    };
+    let collect_own_ids =
+        |files: &[SeminarFile]| BTreeSet::from_iter(files.iter().filter_map(get_own_id));
     let end_time = first.iter().map(|file| get_end_time(&file.summary)).max()?;
     Some(
         find_id(first)? == find_id(second)?
@@ -545,6 +595,21 @@ pub(crate) mod tests {
         assert_eq!(seminars[0].outages, []);
     }
 
+    #[test]
+    fn outage_that_another_file_of_its_turn_fills_is_not_listed() {
+        let outages_ms = [(1, 10_000..30_000), (1, 20_000..40_000), (2, 0..0)];
+        let files = outages_ms.map(|(turn_id, outage_ms)| {
+            let mut file = build_file(0, 100, "", false);
+            (file.summary.turn_id, file.summary.outages_ms) = (Some(turn_id), vec![outage_ms]);
+            file
+        });
+        let expected = Outage {
+            range_ms: 20_000..30_000,
+            speaker_name: Some("Namur".into()),
+        };
+        assert_eq!(group_files(files.into())[0].outages, [expected]);
+    }
+
     fn build_named_file(start_s: u64, title: &str, ids: &[u32]) -> SeminarFile {
         let mut file = build_file(start_s, 100, title, false);
         file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
@@ -589,6 +654,35 @@ pub(crate) mod tests {
         let seminars = group_files(files.into()).into_iter();
         let file_counts = seminars.map(|seminar| seminar.files.len());
         assert_eq!(Vec::from_iter(file_counts), [2, 1]);
+    }
+
+    #[test]
+    fn two_seminars_of_two_campuses_stay_two_at_every_difference_of_the_clocks() {
+        let convert_to_time = |time_s| SystemTime::UNIX_EPOCH + Duration::from_secs(time_s);
+        for offset_s in (0..=600).step_by(10) {
+            let mut files = Vec::new();
+            for (clock_id, clock_s) in [(1, 300), (2, offset_s)] {
+                // The first campus misses the guest of the first seminar, whose turn is the second.
+                for (turn_id, id, start_s) in [(1, 1, 0), (2, 1, 40), (3, 2, 110), (4, 2, 150)] {
+                    let mut file = build_named_file(clock_s + start_s, "", &[id]);
+                    let summary = &mut file.summary;
+                    (summary.turn_id, summary.clock_id) = (Some(turn_id), Some(clock_id));
+                    summary.previous_seminar_end_time =
+                        (id == 2).then(|| convert_to_time(clock_s + 100));
+                    match turn_id % 2 {
+                        0 => summary.duration_ms = 20_000,
+                        _ => summary.seminar_end_time = Some(get_end_time(summary)),
+                    }
+                    let end_times = [summary.previous_seminar_end_time, summary.seminar_end_time];
+                    summary
+                        .commanded_end_times
+                        .extend(end_times.into_iter().flatten());
+                    files.extend(Some(file).filter(|_| (clock_id, turn_id) != (1, 2)));
+                }
+            }
+            let file_counts = (group_files(files).into_iter()).map(|seminar| seminar.files.len());
+            assert_eq!(Vec::from_iter(file_counts), [3, 4], "at {offset_s} s");
+        }
     }
 
     #[test]
