@@ -8,4 +8,7 @@
 
 **Fix.** A hidden file is dropped if the disk has a record of each of its transfers. The hidden records are copied after the files. Until the mount the file is served, because nothing tells the station of its removal.
 
-**Test.** `removed_file_stays_removed_on_either_side_of_a_late_mount`.
+The same model showed that the originals which an unexpected mount leaves under the mount point were moved again by a later one, after their user had removed the copies. The copied records prevent that for received files.
+A recording has no such record, so its original gets an empty file `.NAME.copied` beside it.
+
+**Test.** `removed_file_stays_removed_on_either_side_of_a_late_mount` and `recording_that_an_unexpected_mount_copied_is_not_moved_by_a_later_one`.

@@ -113,6 +113,9 @@ impl HiddenFiles {
             }
             if self.min_write_time.is_none() {
                 fs::remove_file(source.join(name))?;
+            } else if kind == ProblemKind::Recording {
+                // The file system under the mount point may be read-only.
+                _ = File::create(get_copy_marker_path(&source, name));
             }
             Ok(())
         };
@@ -136,8 +139,13 @@ impl HiddenFiles {
 fn is_own_file(kind: ProblemKind, directory: &Path, name: &str) -> bool {
     match kind {
         ProblemKind::Files => directory.join(MARKER_DIRECTORY).join(name).exists(),
-        _ => name.ends_with(".mkv"),
+        _ => name.ends_with(".mkv") && !get_copy_marker_path(directory, name).exists(),
     }
+}
+
+/// Returns the empty file that keeps a later mount from copying the recording `name` again, which its user may have deleted.
+fn get_copy_marker_path(directory: &Path, name: &str) -> PathBuf {
+    directory.join(format!(".{name}.copied"))
 }
 
 /// Copies `source` into `directory` under the first free form of `name`, unless one has its content.
@@ -231,4 +239,29 @@ fn copy_to_temporary_file(
     _ = file.set_modified(metadata.modified()?);
     file.sync_all()?;
     Ok(copy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recording_that_an_unexpected_mount_copied_is_not_moved_by_a_later_one() {
+        let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let file = File::create(source.path().join("a.mkv")).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        for min_write_time in [Some(SystemTime::UNIX_EPOCH), None] {
+            let files = HiddenFiles::new(File::open(&source).unwrap(), min_write_time);
+            let result = files.move_files(
+                ProblemKind::Recording,
+                target.path(),
+                None,
+                &Default::default(),
+            );
+            assert!(result.unwrap());
+            let was_copied = fs::remove_file(target.path().join("a.mkv")).is_ok();
+            assert_eq!(was_copied, min_write_time.is_some());
+        }
+        assert!(source.path().join("a.mkv").exists());
+    }
 }
