@@ -50,9 +50,10 @@ A third run sampled each listener's waiting time to confirm that, but it had no 
 The mark now also expects, without a measured stall, a loss of up to 450 ms that lasts for up to 6 s, within the same limit of violations, and a record of a silence that is up to 300 ms late. Steal counts from 50 ms in a sample.
 **A fault of the protocol that costs a few of 1,000 stations that little audio would pass too.** The other scenarios and the simulator have no such allowance, but the lower threshold of steal applies to every test.
 
-A model's review objects to this mark, and these points are open:
+A model's review objected to that mark, and it was narrowed:
 
-- A `media_continuity` violation past the 50 that are quoted counts as brief, whatever its size.
-- The allowance needs no steal, although both failures had some, and its 450 ms come from the stalls of 0.4.0, not from these.
-- It counts violations, not stations: 300 for each core that stalled for 100 ms in all, so up to 9,600.
-- The 300 ms for a late record follow from the stalls of 284 ms above. No record that late has been seen.
+- A `media_continuity` violation past the 50 that are quoted counted as brief, whatever its size. A report now keeps 10,000 violations of each check, each is judged by its own message, and a run with more fails.
+- The allowance needed no steal, although both failures had some. It now needs a recorded stall of any length near the loss: a probe that is 15 ms late, or 50 ms of steal in a sample.
+- It allowed 300 losses for each core that stalled for 100 ms in all, so up to 9,600. It now allows 300 in a run.
+
+Two objections stay open. The 450 ms come from the stalls of 0.4.0, not from these. The 300 ms for a late record follow from the stalls of 284 ms above, and no record that late has been seen.

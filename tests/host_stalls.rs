@@ -2,7 +2,6 @@
 
 mod support;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lectern_check::{Report, Violation};
@@ -20,10 +19,10 @@ fn create_report(station_count: u32, violations: &[(&str, f64, &str)]) -> Report
     let scenario = Scenario::parse("duration_s = 100\nstation_count = 1").unwrap();
     let mut report = simulate_and_check(&scenario).unwrap();
     report.station_count = station_count;
-    report.violation_seconds = BTreeMap::new();
     for &(check, time_s, message) in violations {
-        let seconds = report.violation_seconds.entry(check.to_owned());
-        seconds.or_default().insert(time_s as i64);
+        let mut tallies = report.promises.iter_mut().chain(&mut report.checks);
+        let (_, tally) = tallies.find(|(name, _)| *name == check).unwrap();
+        tally.violations += 1;
         report.violations.push(Violation {
             check: check.to_owned(),
             time_s,
@@ -135,34 +134,29 @@ fn overload_without_a_stall_is_known_only_among_1000_stations() {
 }
 
 #[test]
-fn brief_loss_without_a_stall_is_known_only_among_1000_stations() {
-    for (station_count, old_text, new_text, expected_count) in [
-        (1000, "280 of", "256 of", 0),
-        (1000, "280 of", "254 of", 1),
-        (1000, "23.000", "26.100", 1),
-        (999, "280 of", "284 of", 1),
+fn brief_loss_near_a_short_stall_is_known_only_for_a_few_of_1000_stations() {
+    for (station_count, old_text, new_text, stall_time_s, loss_count, expected_count) in [
+        (1000, "280 of", "256 of", 20, 300, 0),
+        (1000, "280 of", "256 of", 20, 301, 301),
+        (1000, "280 of", "256 of", 60, 1, 1),
+        (1000, "280 of", "254 of", 20, 1, 1),
+        (1000, "23.000", "26.100", 20, 1, 1),
+        (999, "280 of", "284 of", 20, 1, 1),
     ] {
         let message = LOST_AUDIO.replace(old_text, new_text);
-        let report = create_report(station_count, &[("media_continuity", 20.0, &message)]);
-        assert_eq!(
-            list_new_violations(&report, &[]).len(),
-            expected_count,
-            "{message}"
-        );
+        let losses = vec![("media_continuity", 20.0, &*message); loss_count];
+        let report = create_report(station_count, &losses);
+        let count = list_new_violations(&report, &[create_stall(0, stall_time_s, 20)]).len();
+        assert_eq!(count, expected_count, "{message} {stall_time_s}");
     }
 }
 
 #[test]
 fn one_stalled_core_explains_no_flood_of_violations() {
-    let mut report = create_report(1000, &[("media_continuity", 20.0, LOST_AUDIO)]);
-    for (total_count, expected_count) in [(300, 0), (301, 1)] {
-        report
-            .promises
-            .get_mut("media_continuity")
-            .unwrap()
-            .violations = total_count;
+    for (total_count, expected_count) in [(300, 0), (301, 301)] {
+        let losses = vec![("media_continuity", 20.0, LOST_AUDIO); total_count];
         let stalls = [create_stall(0, 20, 300), create_stall(1, 20, 99)];
-        let count = list_new_violations(&report, &stalls).len();
+        let count = list_new_violations(&create_report(1000, &losses), &stalls).len();
         assert_eq!(count, expected_count);
     }
 }
@@ -187,21 +181,28 @@ fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
 }
 
 #[test]
-fn stall_explains_no_long_violation_and_none_that_the_report_does_not_quote() {
+fn stall_explains_no_long_violation() {
     let stalls = [create_stall(0, 20, 300), create_stall(0, 60, 300)];
     let long = ("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
     let report = create_report(1000, &[long]);
     assert_eq!(list_new_violations(&report, &stalls).len(), 1);
+}
 
-    let violations =
-        [10.0, 20.0, 40.0, 60.0].map(|time_s| ("media_continuity", time_s, LOST_AUDIO));
+#[test]
+fn violation_past_the_listed_ones_is_judged_by_its_own_size() {
+    let stalls = [create_stall(0, 20, 100)];
+    let no_audio = LOST_AUDIO.replace("280 of", "0 of");
+    let violations = [LOST_AUDIO, &no_audio].map(|message| ("media_continuity", 20.0, message));
     let mut report = create_report(10, &violations);
-    report
-        .violations
-        .retain(|violation| violation.time_s == 20.0);
-    let new_violations = list_new_violations(&report, &stalls).into_iter();
-    let times_s = Vec::from_iter(new_violations.map(|violation| violation.time_s));
-    assert_eq!(times_s, [10.5, 40.5]);
+    report.further_violations = report.violations.split_off(1);
+    assert_eq!(
+        list_new_violations(&report, &stalls),
+        report.further_violations
+    );
+
+    // The tally still counts the violation that the report has dropped.
+    report.further_violations.clear();
+    assert_eq!(list_new_violations(&report, &stalls).len(), 1);
 }
 
 #[test]

@@ -83,23 +83,34 @@ fn get_whole_run(report: &Report) -> Range<Micros> {
 
 /// Lists the violations of `report` that `stalls` do not explain. Their times are those of the scenario.
 pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> {
-    let mut violations = report.violations.clone();
-    violations.extend(list_unquoted_violations(report));
+    let mut violations = Vec::from_iter(iter_violations(report).cloned());
+    let tallies = report.promises.values().chain(report.checks.values());
+    if tallies.map(|tally| tally.violations).sum::<u64>() > violations.len() as u64 {
+        // The report has no evidence of the remaining violations.
+        return violations;
+    }
     if report.station_count < CROWDED_STATION_COUNT {
         violations.retain(|violation| !is_explained(report, stalls, violation));
         return violations;
     }
-    let is_flood = is_flood(report, stalls);
-    if !is_flood {
-        violations.retain(|violation| !is_brief_loss(violation));
-    }
-    if !is_flood || report.violation_seconds.contains_key("host_overload") {
-        violations.retain(|violation| !is_explained_in_crowd(report, stalls, violation));
-        if violations.len() <= MAX_LATE_RECORD_COUNT {
-            violations.retain(|violation| !is_late_silence_record(violation));
-        }
+    let overloads = iter_violations(report).filter(|violation| violation.check == "host_overload");
+    let overload_times = Vec::from_iter(overloads.map(|violation| to_micros(violation.time_s)));
+    if overload_times.is_empty() && is_flood(report, stalls) {
+        return violations;
     }
     violations
+        .retain(|violation| !is_explained_in_crowd(report, stalls, &overload_times, violation));
+    if violations.len() as u64 <= MAX_COUNT_PER_STALLED_CORE {
+        violations.retain(|violation| !is_brief_loss(stalls, violation));
+    }
+    if violations.len() <= MAX_LATE_RECORD_COUNT {
+        violations.retain(|violation| !is_late_silence_record(violation));
+    }
+    violations
+}
+
+fn iter_violations(report: &Report) -> impl Iterator<Item = &Violation> {
+    report.violations.iter().chain(&report.further_violations)
 }
 
 /// A stall must take half of what a check missed by, because a frame passes several threads, each of which can stall on its own core.
@@ -111,7 +122,6 @@ fn is_explained(report: &Report, stalls: &[Stall], violation: &Violation) -> boo
     let min_stall = match violation.check.as_str() {
         "audio_playout" => 1,
         "late_join" | "screen_freshness" => return false,
-        "agreement" if violation.message.is_empty() => return false,
         _ => MIN_STALL,
     };
     let Some(error) = parse_error(violation) else {
@@ -126,9 +136,12 @@ fn is_explained(report: &Report, stalls: &[Stall], violation: &Violation) -> boo
 }
 
 /// The stations of a crowded core queue behind each other, so their delay can exceed a stall, or need none.
-fn is_explained_in_crowd(report: &Report, stalls: &[Stall], violation: &Violation) -> bool {
-    let overloads = (report.violations.iter()).filter(|other| other.check == "host_overload");
-    let overload_times = Vec::from_iter(overloads.map(|other| to_micros(other.time_s)));
+fn is_explained_in_crowd(
+    report: &Report,
+    stalls: &[Stall],
+    overload_times: &[Micros],
+    violation: &Violation,
+) -> bool {
     let is_near_stall = |span: Range<Micros>| {
         let is_stalled = measure_stalled_time(stalls, &span) >= MIN_STALL;
         let is_overloaded = overload_times.iter().any(|time| span.contains(time));
@@ -144,9 +157,12 @@ fn is_explained_in_crowd(report: &Report, stalls: &[Stall], violation: &Violatio
         || parse_error(violation).is_some() && iter_surroundings(violation).all(is_near_stall)
 }
 
-/// Returns whether a listener lost only as much as one wait for a crowded core costs, which no probe of a high priority shares.
-fn is_brief_loss(violation: &Violation) -> bool {
+/// Returns whether a listener lost only as much as one wait for a crowded core costs, near a stall of any length.
+///
+/// A probe of a high priority does not share that wait.
+fn is_brief_loss(stalls: &[Stall], violation: &Violation) -> bool {
     violation.check == "media_continuity"
+        && iter_surroundings(violation).any(|span| measure_stalled_time(stalls, &span) > 0)
         && parse_end_time(violation) - violation.time_s <= 6.0
         && parse_error(violation).is_some_and(|error| error <= MAX_QUEUE_DELAY / 3)
 }
@@ -173,24 +189,6 @@ fn iter_surroundings(violation: &Violation) -> impl Iterator<Item = Range<Micros
     times.map(move |time| time - STALL_DISTANCE - aftereffect..time + STALL_DISTANCE)
 }
 
-/// Lists one violation without a message for each second in which some began, and in which `report` quotes none.
-fn list_unquoted_violations(report: &Report) -> Vec<Violation> {
-    let mut violations = Vec::new();
-    for (check, seconds) in &report.violation_seconds {
-        let is_quoted = |second: i64| {
-            (report.violations.iter())
-                .any(|quoted| quoted.check == *check && quoted.time_s.floor() as i64 == second)
-        };
-        let unquoted_seconds = seconds.iter().filter(|&&second| !is_quoted(second));
-        violations.extend(unquoted_seconds.map(|&second| Violation {
-            check: check.clone(),
-            time_s: second as f64 + 0.5,
-            message: String::new(),
-        }));
-    }
-    violations
-}
-
 /// Returns the time by which `violation` missed its limit, or `None` if it is no matter of time.
 fn parse_error(violation: &Violation) -> Option<Micros> {
     let message = &violation.message;
@@ -204,7 +202,6 @@ fn parse_error(violation: &Violation) -> Option<Micros> {
         "observer_agreement" => parse(" ms after it logged it")?,
         "host_overload" if parse(" datagrams").is_some_and(|count| count > 0.0) => return None,
         "host_overload" => parse(" ms late").unwrap_or(0.0),
-        "media_continuity" if message.is_empty() => 0.0,
         "media_continuity" => {
             let due_count = parse(" frames due")?;
             let output_count = parse(&format!(" of the {due_count} frames due"))?;

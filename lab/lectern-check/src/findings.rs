@@ -1,7 +1,5 @@
 //! Counts samples and collects violations.
 
-use std::collections::BTreeSet;
-
 use lectern_trace::{MILLISECOND, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -9,8 +7,10 @@ use crate::time_set::{Span, TimeSet};
 
 /// The length of continuously checked time that counts as one sample.
 const SAMPLE_DURATION: Micros = 100 * MILLISECOND;
-/// The number of violations of one check whose evidence is retained. All are counted.
+/// The number of violations of one check that a report shows.
 pub const MAX_LISTED_VIOLATIONS: usize = 50;
+/// The number of violations of one check whose evidence is retained. All are counted.
+const MAX_RETAINED_VIOLATIONS: usize = 10_000;
 
 /// A promise, or a condition for the evidence to be valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::Display)]
@@ -120,17 +120,11 @@ pub struct Violation {
 pub struct Findings {
     tallies: [Tally; CHECK_COUNT],
     violations: [Vec<Violation>; CHECK_COUNT],
-    violation_seconds: [BTreeSet<i64>; CHECK_COUNT],
 }
 
 impl Findings {
     pub fn get_tally(&self, check: Check) -> Tally {
         self.tallies[check as usize]
-    }
-
-    /// Returns the whole seconds in which violations of `check` began, also those that are not retained.
-    pub fn get_violation_seconds(&self, check: Check) -> &BTreeSet<i64> {
-        &self.violation_seconds[check as usize]
     }
 
     pub fn add_checked(&mut self, check: Check, count: u64) {
@@ -143,9 +137,8 @@ impl Findings {
 
     pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
         self.tallies[check as usize].violations += 1;
-        self.violation_seconds[check as usize].insert(time.div_euclid(SECOND));
         let violations = &mut self.violations[check as usize];
-        if violations.len() < MAX_LISTED_VIOLATIONS {
+        if violations.len() < MAX_RETAINED_VIOLATIONS {
             violations.push(Violation {
                 check: check.to_string(),
                 time_s: to_seconds(time),
@@ -201,21 +194,24 @@ impl Findings {
             tally.excused += other.excused;
             tally.violations += other.violations;
         }
-        for (seconds, other) in (self.violation_seconds.iter_mut()).zip(other.violation_seconds) {
-            seconds.extend(other);
-        }
         for (violations, other) in self.violations.iter_mut().zip(other.violations) {
             violations.extend(other);
             sort_violations(violations);
-            violations.truncate(MAX_LISTED_VIOLATIONS);
+            violations.truncate(MAX_RETAINED_VIOLATIONS);
         }
     }
 
-    /// Returns the retained violations in time order.
-    pub fn into_violations(self) -> Vec<Violation> {
-        let mut violations = self.violations.concat();
-        sort_violations(&mut violations);
-        violations
+    /// Returns the first [`MAX_LISTED_VIOLATIONS`] violations of each check, and the other retained ones, each in time order.
+    pub fn into_violations(self) -> (Vec<Violation>, Vec<Violation>) {
+        let (mut listed, mut further) = (Vec::new(), Vec::new());
+        for mut violations in self.violations {
+            sort_violations(&mut violations);
+            further.extend(violations.split_off(violations.len().min(MAX_LISTED_VIOLATIONS)));
+            listed.extend(violations);
+        }
+        sort_violations(&mut listed);
+        sort_violations(&mut further);
+        (listed, further)
     }
 }
 
@@ -253,4 +249,27 @@ pub fn describe_outages(outages: &TimeSet, time: Micros) -> String {
         spans.join(", ")
     };
     format!("Outages in the 7 s before {}: {list}.", format_time(time))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_findings_list_the_earliest_violations_and_retain_the_next() {
+        let [mut even, mut odd] = [Findings::default(), Findings::default()];
+        for index in 0..6000 {
+            even.add_violation(Check::Agreement, 2 * index * SECOND, String::new);
+            odd.add_violation(Check::Agreement, (2 * index + 1) * SECOND, String::new);
+        }
+        even.merge(odd);
+        assert_eq!(even.get_tally(Check::Agreement).violations, 12_000);
+        let (listed, further) = even.into_violations();
+        assert_eq!(listed.len(), 50);
+        let times_s = listed
+            .iter()
+            .chain(&further)
+            .map(|violation| violation.time_s);
+        assert!(times_s.eq((0..10_000).map(f64::from)));
+    }
 }

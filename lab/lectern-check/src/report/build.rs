@@ -64,8 +64,11 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
         .iter()
         .filter(|(_, tally)| tally.checked + tally.violations == 0);
     let info = &truth.run.info;
+    let passed = Check::iter().all(|check| findings.get_tally(check).violations == 0);
+    let checks = collect_tallies(findings, |check| !check.is_promise());
+    let (violations, further_violations) = evaluation.findings.into_violations();
     Report {
-        passed: Check::iter().all(|check| findings.get_tally(check).violations == 0),
+        passed,
         title: info.title.clone(),
         seed: info.seed,
         duration_s: to_seconds(truth.run.end),
@@ -77,7 +80,7 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
         explanations: Check::iter()
             .map(|check| (check.to_string(), check.get_explanation().to_owned()))
             .collect(),
-        checks: collect_tallies(findings, |check| !check.is_promise()),
+        checks,
         metrics: round_metrics(metrics),
         sources: summarize_sources(content_samples),
         slot_metrics: slot_receptions
@@ -91,16 +94,8 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
             .map(|(name, histogram)| (name.clone(), summarize_histogram(histogram)))
             .collect(),
         samples,
-        violation_seconds: Check::iter()
-            .map(|check| {
-                (
-                    check.to_string(),
-                    findings.get_violation_seconds(check).clone(),
-                )
-            })
-            .filter(|(_, seconds)| !seconds.is_empty())
-            .collect(),
-        violations: evaluation.findings.into_violations(),
+        violations,
+        further_violations,
     }
 }
 

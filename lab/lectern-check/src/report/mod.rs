@@ -8,7 +8,7 @@ mod pool;
 mod sources;
 mod text;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -63,9 +63,9 @@ pub struct Report {
     pub sources: Vec<SourceSummary>,
     /// The first 50 violations of each check, in time order.
     pub violations: Vec<Violation>,
-    /// For each failed check, the whole seconds in which any of its violations began.
+    /// The later violations, up to the 10,000th of each check, in time order.
     #[serde(default)]
-    pub violation_seconds: BTreeMap<String, BTreeSet<i64>>,
+    pub further_violations: Vec<Violation>,
     /// The actions that stations refused.
     pub refused_actions: Vec<RefusedAction>,
     /// The holders of the slots and the presenter role, in time order.
