@@ -112,6 +112,11 @@ fn hand_that_a_resumed_call_lowers_is_not_reported_as_lost() {
 }
 
 #[test]
+fn poll_that_is_replaced_before_it_is_shown_is_not_reported_as_lost() {
+    assert_passes("poll_tally-9400680");
+}
+
+#[test]
 fn campuses_return_their_queue_under_a_repeated_end() {
     assert_passes("state_sync-repeated-end");
 }

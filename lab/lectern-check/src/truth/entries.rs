@@ -82,6 +82,22 @@ impl Entries {
             .unwrap_or(FOREVER)
     }
 
+    /// Returns when the process `index` first showed the poll of its command at `submit_time`, or else that time.
+    ///
+    /// A station shows a poll once it is stored, so it can first show the poll of its previous command in between.
+    fn find_opening_time(&self, truth: &Truth, index: ProcessIndex, submit_time: Micros) -> Micros {
+        let next_submit_time = (truth.run.processes[index].commands.iter())
+            .filter(|entry| entry.command == CommandSummary::OpenPoll)
+            .map(|entry| entry.submit_time)
+            .find(|&time| time > submit_time)
+            .unwrap_or(FOREVER);
+        (self.polls.values())
+            .filter(|history| history.process_index == index)
+            .map(|history| history.start_time)
+            .filter(|&time| time < next_submit_time)
+            .fold(submit_time, Micros::max)
+    }
+
     fn add_removals(&mut self, truth: &Truth) {
         for (index, process) in truth.run.processes.iter().enumerate() {
             for entry in &process.commands {
@@ -104,9 +120,15 @@ impl Entries {
                     }
                     CommandSummary::RemovePoll(id) => Vec::from_iter(self.polls.get_mut(&id)),
                     // A poll replaces every earlier one.
-                    CommandSummary::OpenPoll => (self.polls.values_mut())
-                        .filter(|history| history.start_time < entry.submit_time)
-                        .collect(),
+                    CommandSummary::OpenPoll => {
+                        let opening_time = self.find_opening_time(truth, index, entry.submit_time);
+                        (self.polls.values_mut())
+                            .filter(|history| match history.process_index == index {
+                                true => history.start_time < opening_time,
+                                false => history.start_time < entry.submit_time,
+                            })
+                            .collect()
+                    }
                     _ => continue,
                 };
                 for history in histories {
