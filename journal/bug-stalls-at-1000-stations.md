@@ -56,4 +56,6 @@ A model's review objected to that mark, and it was narrowed:
 - The allowance needed no steal, although both failures had some. It now needs a recorded stall of any length near the loss: a probe that is 15 ms late, or 50 ms of steal in a sample.
 - It allowed 300 losses for each core that stalled for 100 ms in all, so up to 9,600. It now allows 300 in a run.
 
+A second review found it wider in one respect. In the other scenarios, a violation of `agreement`, `audio_playout` or `observer_agreement` past the quoted 50 always failed if none was quoted in its second. It now passes at a stall of its own time and size, as the first 50 do.
+
 Two objections stay open. The 450 ms come from the stalls of 0.4.0, not from these. The 300 ms for a late record follow from the stalls of 284 ms above, and no record that late has been seen.

@@ -117,6 +117,11 @@ fn poll_that_is_replaced_before_it_is_shown_is_not_reported_as_lost() {
 }
 
 #[test]
+fn end_that_is_shown_with_a_hand_over_is_not_reported_as_a_loss() {
+    assert_passes("poll_tally-9402576");
+}
+
+#[test]
 fn campuses_return_their_queue_under_a_repeated_end() {
     assert_passes("state_sync-repeated-end");
 }

@@ -95,12 +95,13 @@ pub fn list_new_violations(report: &Report, stalls: &[Stall]) -> Vec<Violation> 
     }
     let overloads = iter_violations(report).filter(|violation| violation.check == "host_overload");
     let overload_times = Vec::from_iter(overloads.map(|violation| to_micros(violation.time_s)));
-    if overload_times.is_empty() && is_flood(report, stalls) {
+    let is_flood = is_flood(report, stalls);
+    if is_flood && overload_times.is_empty() {
         return violations;
     }
     violations
         .retain(|violation| !is_explained_in_crowd(report, stalls, &overload_times, violation));
-    if violations.len() as u64 <= MAX_COUNT_PER_STALLED_CORE {
+    if !is_flood && violations.len() as u64 <= MAX_COUNT_PER_STALLED_CORE {
         violations.retain(|violation| !is_brief_loss(stalls, violation));
     }
     if violations.len() <= MAX_LATE_RECORD_COUNT {

@@ -16,6 +16,9 @@ pub(super) const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
 /// The age of an end, including the channel delay, that an asker need not have noticed.
 const UNHEARD_END_AGE: Micros = 900 * MILLISECOND;
 
+/// The time from a command until its station has stored and shown the result.
+const MAX_WRITE_DELAY: Micros = 100 * MILLISECOND;
+
 /// The history of one question or poll.
 #[derive(Debug)]
 pub struct EntryHistory {
@@ -86,15 +89,19 @@ impl Entries {
     ///
     /// A station shows a poll once it is stored, so it can first show the poll of its previous command in between.
     fn find_opening_time(&self, truth: &Truth, index: ProcessIndex, submit_time: Micros) -> Micros {
-        let next_submit_time = (truth.run.processes[index].commands.iter())
+        let submit_times = (truth.run.processes[index].commands.iter())
             .filter(|entry| entry.command == CommandSummary::OpenPoll)
-            .map(|entry| entry.submit_time)
-            .find(|&time| time > submit_time)
-            .unwrap_or(FOREVER);
+            .map(|entry| entry.submit_time);
+        let write_span = submit_time - MAX_WRITE_DELAY..submit_time;
+        if !submit_times.clone().any(|time| write_span.contains(&time)) {
+            return submit_time;
+        }
+        let end_time = (submit_times.filter(|&time| time > submit_time))
+            .fold(submit_time + MAX_WRITE_DELAY, Micros::min);
         (self.polls.values())
             .filter(|history| history.process_index == index)
             .map(|history| history.start_time)
-            .filter(|&time| time < next_submit_time)
+            .filter(|&time| time < end_time)
             .fold(submit_time, Micros::max)
     }
 
@@ -178,7 +185,9 @@ fn find_end_times(truth: &Truth) -> TimeSet {
         .collect();
     let ends = truth.iter_role_grants(Role::Presenter).map(|presenter| {
         let seminar = &truth.senders[truth.grants[presenter.grant].holder].seminar;
-        let declared = seminar.select_times(&presenter.period.span, |seminar| seminar.is_ended);
+        // A hand-over that completes during the write of an end is shown together with it.
+        let window = presenter.period.span.start..presenter.period.span.end + 1;
+        let declared = seminar.select_times(&window, |seminar| seminar.is_ended);
         let vacancy = truth.find_user_release_time(presenter).and_then(|time| {
             vacancies
                 .find_span(time + END_TIMEOUT)
