@@ -12,10 +12,10 @@ use tokio::sync::watch;
 
 use crate::StationError;
 use crate::driver::Driver;
-use crate::input::{Admission, ProducerId, PushedCamera, PushedScreen};
+use crate::input::{Admission, ProducerId, PushedCamera, PushedScreen, SoundBacklog};
 use crate::shared::Shared;
 
-/// A screen's sound can wait this long behind its pictures on their connection.
+/// A screen's sound can wait this long behind its pictures on a fast connection.
 const SOUND_DELAY: Duration = Duration::from_millis(70);
 
 /// Replaces the configured input of one medium until it is dropped or another one is opened.
@@ -32,6 +32,7 @@ pub struct CaptureInput {
     analyzer: H264Analyzer,
     capture_clock: CaptureClock,
     sound_clock: CaptureClock,
+    sound_backlog: SoundBacklog,
     screen: PushedScreen,
     camera: Arc<PushedCamera>,
 }
@@ -76,6 +77,7 @@ impl CaptureInput {
             analyzer: H264Analyzer::default(),
             capture_clock: CaptureClock::new(kind),
             sound_clock: CaptureClock::new(MediaKind::Audio),
+            sound_backlog: SoundBacklog::default(),
             screen: PushedScreen::default(),
             camera: Arc::default(),
         })
@@ -165,12 +167,16 @@ impl CaptureInput {
         let capture_time = self
             .sound_clock
             .assign_capture_time(rtp_timestamp, now, SOUND_DELAY);
+        let play_time = (self
+            .sound_backlog
+            .assign_play_time(rtp_timestamp, now, SOUND_DELAY))
+        .unwrap_or(capture_time + SOUND_DELAY);
         self.access_driver(|driver| {
             let sound = &mut driver.inputs.by_kind[MediaKind::Screen as usize].sound;
             let is_first = sound.is_none();
             sound
                 .get_or_insert_default()
-                .push_samples(capture_time + SOUND_DELAY, samples);
+                .push_samples(play_time, samples);
             if is_first {
                 driver.reconcile_inputs();
             }

@@ -3,7 +3,7 @@
 import { RAW_FORMATS, RAW_HEADER_BYTES } from "./upload-socket.js";
 
 /** Sound that has waited for longer than this many blocks of 10 ms would be too late to play. */
-const MAX_PENDING_COUNT = 30;
+const MAX_PENDING_COUNT = 150;
 
 /**
  * @param {MessagePort} port Supplies blocks of mono samples at 48 kHz.

@@ -14,6 +14,7 @@ mod rtp_chain;
 mod rtp_sender;
 mod rtp_slices;
 mod screen;
+mod sound_backlog;
 mod sound_track;
 mod thread_pool;
 
@@ -41,6 +42,7 @@ pub(crate) use mixer::Mixer;
 use rtp::RtpInput;
 pub use screen::ScreenUpdate;
 pub(crate) use screen::check_clip;
+pub(crate) use sound_backlog::SoundBacklog;
 pub(crate) use sound_track::SoundTrack;
 
 use crate::clock::Clock;
