@@ -32,7 +32,11 @@ A model that tested it found that a stream with a longer interval then sent dama
 
 **Wrong guess: the recovery point SEI message alone.** It is optional, and x265 3.5 writes none with `intra-refresh=1`. It only repeats its parameter sets. A start is therefore a picture that is no keyframe and has that message, x265's option text, or parameter sets that the previous picture lacked.
 The last condition fixed a second case: with parameter sets in every picture (`dump_extra=freq=all`), pictures resumed one picture after any loss. An encoder that repeats them at intervals between keyframes still looks like one with intra refresh.
-Cost: with a refresh period over 125 pictures the picture stays for up to two periods, and in a container other than MPEG-TS until a keyframe.
+Cost: with a refresh period over 125 pictures the picture stays for up to two periods.
+
+A model that tested this froze two kinds of stream whose refresh has no mark. x265 repeats nothing in MP4, or in a stream copied from it, but names the option in its first picture, which ffmpeg logs: 250 pictures then suffice (`x265_with_an_unmarked_intra_refresh_resumes_after_a_lost_picture`).
+A stream with parameter sets in every picture and no such text has the same headers with and without intra refresh, until a keyframe. It starts after 500 pictures, which is wrong if its keyframes are further apart (`known_issue_h265_with_parameter_sets_in_every_picture_awaits_a_keyframe_for_only_500`).
+A stream with neither a mark nor that text stays until a keyframe.
 
 **Failed attempt at the gray remains: two decoders.** One would start a refresh after the other, and pictures would be hidden until both agree. The table has the largest luma difference after 1, 5, 10 and 20 refreshes, with x265 3.5 (`ultrafast`, 500 kbit/s) and ffmpeg 5.1.
 

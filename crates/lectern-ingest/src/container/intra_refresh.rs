@@ -19,6 +19,11 @@ pub(super) struct RefreshDetector {
 }
 
 impl RefreshDetector {
+    /// Returns whether the newest picture had parameter sets.
+    pub fn had_parameter_set(&self) -> bool {
+        self.had_parameter_set
+    }
+
     /// Returns whether a picture starts in `payload` that begins a refresh, unless it is a keyframe.
     pub fn detect_refresh(&mut self, payload: &[u8]) -> bool {
         let mut is_announced = false;

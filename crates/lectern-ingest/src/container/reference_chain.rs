@@ -10,6 +10,9 @@ const MPEG2: u8 = 0x02;
 const MPEG4: u8 = 0x10;
 const H264: u8 = 0x1b;
 const H265: u8 = 0x24;
+/// A stream with parameter sets in every picture may use intra refresh without marking it. It is taken
+/// to do so after this many pictures without a keyframe, which is twice x265's default interval.
+const MAX_UNMARKED_PICTURE_COUNT: u32 = 500;
 
 /// Returns whether ffmpeg reports a picture of `stream_type` whose end is missing.
 pub(super) fn is_truncation_detected(stream_type: u8) -> bool {
@@ -24,6 +27,8 @@ pub(super) struct ReferenceChain {
     is_broken: bool,
     /// The starts of a refresh that are still awaited, if decoding started without a keyframe.
     hidden_refresh_count: u8,
+    /// The hidden pictures since then that had parameter sets.
+    unmarked_picture_count: u32,
     refresh_detector: RefreshDetector,
     /// Whether the multiplexer has marked a keyframe.
     has_random_access_flags: bool,
@@ -77,10 +82,16 @@ impl ReferenceChain {
         if packet.is_keyframe {
             self.hidden_refresh_count = 0;
         } else if stream_type == H265 && !self.is_whole {
-            self.hidden_refresh_count = 2;
+            (self.hidden_refresh_count, self.unmarked_picture_count) = (2, 0);
         }
         if packet.starts_refresh {
             self.hidden_refresh_count = self.hidden_refresh_count.saturating_sub(1);
+        }
+        if self.hidden_refresh_count > 0 && self.refresh_detector.had_parameter_set() {
+            self.unmarked_picture_count += 1;
+            if self.unmarked_picture_count > MAX_UNMARKED_PICTURE_COUNT {
+                self.hidden_refresh_count = 0;
+            }
         }
         packet.is_hidden = self.hidden_refresh_count > 0;
         self.is_whole |= packet.is_keyframe || may_start;
@@ -113,5 +124,58 @@ impl ReferenceChain {
                 && !(was_keyframe && number == 1);
         }
         has_gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::super::packet::{Container, TrackFormat};
+    use super::*;
+    use crate::track::Track;
+
+    /// Returns the index of the first delivered picture of H.265 with parameter sets in every picture,
+    /// whose first keyframe is at `keyframe_index`.
+    fn find_first_delivered_index(keyframe_index: u32) -> Option<u32> {
+        let mut chain = ReferenceChain::default();
+        (0..1000).find(|&index| {
+            let packet = Packet {
+                track: Track::Picture,
+                format: Arc::new(TrackFormat {
+                    container: Container::TransportStream,
+                    header: Vec::new(),
+                    is_framed: true,
+                    failure_hint: None,
+                }),
+                first_arrival_time: Default::default(),
+                arrival_time: Default::default(),
+                decoding_micros: None,
+                composition_micros: 0,
+                is_keyframe: index == keyframe_index,
+                starts_refresh: false,
+                follows_step: false,
+                needs_new_decoder: false,
+                is_hidden: false,
+                is_provisional: false,
+                payload: Arc::from(*b"\0\0\x01\x40\x01\x0c\0\0\x01\x02\x01\xd0"),
+            };
+            (chain.admit_packet(H265, packet)).is_some_and(|packet| !packet.is_hidden)
+        })
+    }
+
+    #[test]
+    fn h265_with_parameter_sets_in_every_picture_starts_even_without_a_keyframe() {
+        assert_eq!(find_first_delivered_index(400), Some(400));
+        assert_eq!(find_first_delivered_index(u32::MAX), Some(500));
+    }
+
+    #[test]
+    #[should_panic(expected = "a picture without its reference was delivered")]
+    fn known_issue_h265_with_parameter_sets_in_every_picture_awaits_a_keyframe_for_only_500() {
+        assert!(
+            find_first_delivered_index(600) == Some(600),
+            "a picture without its reference was delivered"
+        );
     }
 }

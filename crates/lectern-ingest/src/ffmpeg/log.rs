@@ -19,6 +19,8 @@ const MISSING_REFERENCE_MESSAGE: &str = "Could not find ref with POC";
 /// Without a keyframe, a missing reference withholds the pictures of one whole intra refresh, and at
 /// least this many, because x265 needs several refreshes.
 const MIN_WITHHELD_PICTURE_COUNT: u32 = 250;
+/// ` intra-refresh ` as `showinfo` prints it, in the options that x265 writes into an SEI message.
+const X265_REFRESH_OPTION: &str = "20696e7472612d7265667265736820";
 /// The starts of the names of ffmpeg's pixel formats that may be transparent.
 const ALPHA_FORMATS: [&str; 9] = [
     "yuva", "ayuv", "gbrap", "ya", "rgba", "bgra", "argb", "abgr", "pal8",
@@ -51,6 +53,8 @@ pub struct LogParser {
     /// The intra refreshes that have started in the process's input, and how many end the withholding.
     pub(crate) refresh_count: u64,
     required_refresh_count: u64,
+    /// Whether the encoder says that it uses intra refresh. It need not mark where one starts.
+    announces_refresh: bool,
     pub(crate) has_alpha: bool,
     has_picture_stream: bool,
     /// The decoder for the last listed stream, if that is the first picture stream and is VP8 or VP9.
@@ -84,6 +88,7 @@ impl LogParser {
             self.record_error(prefix, message);
         }
         if line.contains("source @") {
+            self.announces_refresh |= line.contains(X265_REFRESH_OPTION);
             if let Some(picture_type) = find_field(line, " type:") {
                 self.has_alpha |= find_field(line, " fmt:")
                     .is_some_and(|name| ALPHA_FORMATS.iter().any(|start| name.starts_with(start)));
@@ -96,7 +101,10 @@ impl LogParser {
                 self.withheld_picture_count = self.withheld_picture_count.saturating_sub(1);
                 if std::mem::take(&mut self.lacks_reference) {
                     self.withheld_picture_count = MIN_WITHHELD_PICTURE_COUNT;
-                    self.required_refresh_count = self.refresh_count + 2;
+                    self.required_refresh_count = match self.refresh_count {
+                        0 if self.announces_refresh => 0,
+                        count => count + 2,
+                    };
                 } else if is_keyframe {
                     (self.withheld_picture_count, self.required_refresh_count) = (0, 0);
                 }

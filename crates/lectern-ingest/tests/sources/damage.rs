@@ -275,9 +275,19 @@ fn h265_picture_over_250_after_a_lost_one_is_withheld() {
 
 #[test]
 fn h265_with_intra_refresh_resumes_after_a_loss_that_only_the_decoder_notices() {
+    assert_intra_refresh_resumes("");
+}
+
+/// As in an MP4 file, only the first picture has parameter sets.
+#[test]
+fn x265_with_an_unmarked_intra_refresh_resumes_after_a_lost_picture() {
+    assert_intra_refresh_resumes("-flags +global_header");
+}
+
+fn assert_intra_refresh_resumes(options: &str) {
     let (_ingest, recorder, sender) = start_udp_screen();
     let mut pictures = split_pictures(&encode_bytes(&format!(
-        "{} -frames:v 300 -c:v libx265 -preset ultrafast -tune zerolatency \
+        "{} -frames:v 300 -c:v libx265 -preset ultrafast -tune zerolatency {options} \
          -x265-params log-level=0:keyint=10:intra-refresh=1:scenecut=0:pools=none -f mpegts",
         describe_gray_source(60, "if(eq(N,0),60,200)")
     )));
