@@ -21,7 +21,8 @@ The list gave the duration and the outages before the alignment. It now aligns e
 That reads those files whole at the first list of each process. The seminar's start stays, because it names the video.
 
 A model read that two files which do not overlap by their clocks needed half of the shorter one's sound in common, a guard against replayed clips. Two campuses that shared less played that part twice.
-The half is now taken of the packets in the overlap that the offset implies (`short_common_part_aligns_two_campuses_unless_it_is_a_replayed_clip`).
+The first fix required half of the packets in the overlap that the offset implies, and another model lost 11 s to a clip of 3 s at the ends of two files. It now takes 95% of them, and at least 10 s (`short_common_part_aligns_two_campuses_unless_it_is_a_replayed_clip`).
+Two files that end and start inside two bit-exact playbacks of one clip have the same packets as a true overlap, and are taken for one.
 
 A fifth tester's two consecutive seminars became four, because the ends on both clocks cut the files, and a part without a common turn stayed apart. Parts with the ID of a seminar that two clocks recorded are now joined, unless one clock has a user's end between them
 (`two_seminars_of_two_campuses_stay_two_at_every_difference_of_the_clocks`). An outage that the other campus's file fills was also still marked for its speaker (`outage_that_another_file_of_its_turn_fills_is_not_listed`).

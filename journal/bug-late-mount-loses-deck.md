@@ -26,5 +26,8 @@ That left three faults, of which a second model found the last two.
 | A closed deck returned at the next late mount, and then replaced the current one on the disk. | The copy left the original under the mount point. | It is removed after the copy, or with the deck. | `closed_deck_does_not_return_from_under_the_mount_point` |
 | A shutdown within a second of the mount lost the deck (by reading). | Only the check of each second started the copy. | The exit checks too. | `deck_is_restored_after_a_shutdown_just_after_a_mount` |
 
+A fourth model found three faults in those fixes. A console's repeated floor request counted as a choice, and deleted the late disk's deck, which now stays for the next start (`repeated_floor_request_does_not_delete_the_deck_of_a_late_disk`).
+The emptied directory kept its marker, so nothing was copied back when the disk was detached (`deck_follows_a_late_disk_and_its_detachment`). And a hidden copy overwrote the disk's newer page without a turn (`older_copy_under_the_mount_point_replaces_no_page_on_the_disk`).
+
 A crash between the mount and the copy still leaves the deck under the mount point (`known_issue_crash_at_the_mount_of_the_state_disk_leaves_the_deck_hidden`). A shorter interval would only narrow that time.
 The next process sees the same disk as after a run without an upload, and needs root to look under the mount. The files are kept, and a start before the mount restores them.

@@ -6,7 +6,7 @@
 
 **Cause.** The station received it under the mount point, which has no record of the transfer, and moved it without looking at the disk's records. The records under the mount point were not moved either, so a file that was removed there returned after a restart.
 
-**Fix.** A hidden file is dropped if the disk has a record of each of its transfers. The hidden records are copied after the files. Until the mount the file is served, because nothing tells the station of its removal.
+**Fix.** A hidden file is dropped if it is unchanged, and the disk has a record of each of its transfers and no file of its name. The first version looked only at the records, and another model lost an annotated file to it (`file_counts_as_removed_from_another_directory_only_while_it_is_unchanged`). The hidden records are moved after the files. Left behind, they made a replacement disk refuse a file that was still on air. Until the mount the file is served, because nothing tells the station of its removal.
 
 The same model showed that the originals which an unexpected mount leaves under the mount point were moved again by a later one, after their user had removed the copies. The copied records prevent that for received files.
 A recording has no such record, so its original gets an empty file `.NAME.copied` beside it.

@@ -315,4 +315,9 @@ fn removed_file_stays_removed_on_either_side_of_a_late_mount() {
     let record_count = files.join(".lectern/transfers").read_dir().unwrap().count();
     assert_eq!((files.join("a").exists(), record_count), (false, 2));
     unmount_directories(&network, "srv disk");
+    // A hidden record would keep its file from a replacement disk.
+    assert_eq!(
+        files.join(".lectern/transfers").read_dir().unwrap().count(),
+        0
+    );
 }

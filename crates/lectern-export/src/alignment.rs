@@ -15,6 +15,8 @@ use crate::seminar::{Seminar, SeminarFile};
 const MIN_OVERLAP: Duration = Duration::from_secs(2);
 /// Fewer common packets may be equal by chance.
 const MIN_COMMON_PACKET_COUNT: usize = 10;
+/// The fewest common packets of files that share under half of their sound, and no time by their clocks: 10 s.
+const MIN_PARTIAL_PACKET_COUNT: usize = 1000;
 
 /// The time in ms of each audio packet that a file has exactly once, by its hash.
 type PacketTimes = HashMap<u64, u64>;
@@ -64,12 +66,14 @@ fn compute_start_times(files: &[SeminarFile], packet_times: &[PacketTimes]) -> V
                 // A turn may be shorter than the clocks' difference. A replayed clip is no copy of one.
                 let (earlier, later) = (&files[index.min(reference)], &files[index.max(reference)]);
                 let compute_min_count = |offset_ms| {
+                    let half_count = times.len().min(own_times.len()) / 2;
                     if is_overlapping(earlier, later) {
                         0
                     } else if has_same_clock(earlier, later) {
-                        times.len().min(own_times.len()) / 2
+                        half_count
                     } else {
-                        count_overlapping_packets(times, own_times, offset_ms) / 2
+                        let overlap_count = count_overlapping_packets(times, own_times, offset_ms);
+                        half_count.min(MIN_PARTIAL_PACKET_COUNT.max(overlap_count * 95 / 100))
                     }
                 };
                 let offset = find_offset(times, own_times)
@@ -206,13 +210,24 @@ mod tests {
             (file.summary.turn_id, file.summary.clock_id) = (Some(1), Some(clock_id));
             file
         });
-        // Each file has a packet every second. The first one's hashes are 0 to 59.
-        let date_packets =
-            |hashes: Vec<u64>| PacketTimes::from_iter(hashes.into_iter().zip((0..).step_by(1000)));
+        // Each number stands for the 100 packets of one second. The first file has 0 to 59.
+        let date_packets = |seconds: Vec<u64>| {
+            let hashes = seconds
+                .into_iter()
+                .flat_map(|second| 100 * second..100 * (second + 1));
+            PacketTimes::from_iter(hashes.zip((0..).step_by(10)))
+        };
         let continuation = Vec::from_iter(40..100);
         let replay = Vec::from_iter((100..130).chain(20..35).chain(130..145));
-        for (hashes, expected_start_s) in [(continuation, 40), (replay, 100)] {
-            let packet_times = [Vec::from_iter(0..60), hashes].map(date_packets);
+        let short_replay = Vec::from_iter((57..60).chain(100..157));
+        let final_replay = Vec::from_iter((100..101).chain(44..59).chain(101..145));
+        for (seconds, expected_start_s) in [
+            (continuation, 40),
+            (replay, 100),
+            (short_replay, 100),
+            (final_replay, 100),
+        ] {
+            let packet_times = [Vec::from_iter(0..60), seconds].map(date_packets);
             let expected = SystemTime::UNIX_EPOCH + Duration::from_secs(expected_start_s);
             assert_eq!(compute_start_times(&files, &packet_times)[1], expected);
         }

@@ -17,4 +17,4 @@ pub use directory::{MARKER_DIRECTORY, ReceivedFile, get_descriptor_path, iter_na
 pub use disk::check_free_space;
 pub use spool::{Spool, SpoolWriter};
 pub use store::{DEFAULT_QUOTA_BYTES, FileStore, IncomingFile, IncomingState, StoreView};
-pub use transfers::{copy_transfer_records, has_stored_transfers};
+pub use transfers::{copy_transfer_records, was_removed_from};

@@ -9,7 +9,7 @@ use lectern_wire::file::FileDescriptor;
 
 use crate::directory::MARKER_DIRECTORY;
 use crate::disk::sync_directory;
-use crate::marker::Marker;
+use crate::marker::{FileVersion, Marker};
 
 pub(crate) const TRANSFER_DIRECTORY: &str = ".lectern/transfers";
 
@@ -36,13 +36,17 @@ fn remove_name_number(name: &str) -> Option<String> {
     Some(format!("{stem}{}", rest.split_once(')')?.1))
 }
 
-/// Returns whether the files directory `target` has stored every transfer from which `source` has its file `name`.
+/// Returns whether the file `name` of `source` is as it was received, and its user has removed it from the files directory `target`.
 ///
-/// Then `target` has that file, or its user has removed it.
-pub fn has_stored_transfers(source: &Path, name: &str, target: &Path) -> io::Result<bool> {
+/// That is so if `target` has stored each of its transfers, and has no file of that name.
+pub fn was_removed_from(source: &Path, name: &str, target: &Path) -> io::Result<bool> {
     let Some(marker) = Marker::parse(&fs::read(source.join(MARKER_DIRECTORY).join(name))?) else {
         return Ok(false);
     };
+    let version = FileVersion::new(&source.join(name).symlink_metadata()?);
+    if version != marker.version || target.join(name).try_exists()? {
+        return Ok(false);
+    }
     let sent_names = [name.to_owned()]
         .into_iter()
         .chain(remove_name_number(name));
@@ -54,6 +58,8 @@ pub fn has_stored_transfers(source: &Path, name: &str, target: &Path) -> io::Res
 }
 
 /// Records in the files directory `target` the transfers that `source` has stored, from `min_time` on if there is one.
+///
+/// Without `min_time` the files have left `source`, and so do their records, which would mark them as removed.
 pub fn copy_transfer_records(
     source: &Path,
     target: &Path,
@@ -69,8 +75,13 @@ pub fn copy_transfer_records(
             has_new_record = true;
         }
     }
-    match has_new_record {
-        true => directory.ancestors().take(2).try_for_each(sync_directory),
-        false => Ok(()),
+    if has_new_record {
+        directory.ancestors().take(2).try_for_each(sync_directory)?;
     }
+    if min_time.is_none() {
+        list_records(source)?
+            .iter()
+            .try_for_each(|record| fs::remove_file(record.path()))?;
+    }
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lectern_files::{FileStore, IncomingState, Spool, SpoolWriter, StoreView};
+use lectern_files::{FileStore, IncomingState, Spool, SpoolWriter, StoreView, was_removed_from};
 use lectern_types::LocalTime;
 use lectern_wire::file::FileBody;
 use lectern_wire::media::{SMALL_SYMBOL_BYTES, SYMBOL_BYTES};
@@ -659,6 +659,23 @@ fn large_incomplete_file_is_read_in_steps_that_lose_no_new_symbol() {
     );
     receiver.deliver_packets(Vec::new());
     receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn file_counts_as_removed_from_another_directory_only_while_it_is_unchanged() {
+    let [hidden, disk] = [(); 2].map(|()| {
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        receiver.receive_file("a", b"notes", 1);
+        receiver
+    });
+    let was_removed =
+        || was_removed_from(hidden.directory.path(), "a", disk.directory.path()).unwrap();
+    fs::write(disk.get_path("a"), "damaged").unwrap();
+    assert!(!was_removed());
+    fs::remove_file(disk.get_path("a")).unwrap();
+    assert!(was_removed());
+    fs::write(hidden.get_path("a"), "annotated notes").unwrap();
+    assert!(!was_removed());
 }
 
 #[test]

@@ -122,6 +122,67 @@ fn deck_is_restored_from_a_disk_that_is_mounted_after_the_start_unless_a_newer_o
 }
 
 #[test]
+fn repeated_floor_request_does_not_delete_the_deck_of_a_late_disk() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    save_deck(&mut network);
+    fs::rename(network.get_path("state"), network.get_path("disk")).unwrap();
+    fs::create_dir(network.get_path("mount-point")).unwrap();
+    select_state_disk(&network, "mount-point");
+    let station = DeckStation::start(&mut network, 0, "--screen-input generated");
+    station.acquire_floor();
+    select_state_disk(&network, "disk");
+    // Nothing shows that the station has looked at the disk, which it does every second.
+    std::thread::sleep(Duration::from_secs(3));
+    station.kill_at_page(&network, 2);
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
+}
+
+#[test]
+fn deck_follows_a_late_disk_and_its_detachment() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    create_disk(&network);
+    symlink("srv", network.get_path("state")).unwrap();
+    let station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.upload_deck(&create_blank_deck(3)).0, 200);
+    wait_for_saved_page(&network, 1);
+    mount_disk(&network);
+    // The second write follows the removal of the hidden files.
+    for page in [2, 1] {
+        station.turn_page(page);
+        wait_for_saved_page(&network, page);
+    }
+    unmount_directories(&network, "srv disk");
+    station.turn_page(3);
+    station.kill_at_page(&network, 3);
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 3);
+}
+
+#[test]
+fn older_copy_under_the_mount_point_replaces_no_page_on_the_disk() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    create_disk(&network);
+    symlink("srv", network.get_path("state")).unwrap();
+    save_deck(&mut network);
+    run_to_success(&mut network.create_command("cp -a srv/. disk"));
+    mount_disk(&network);
+    let station = DeckStation::start(&mut network, 0, "");
+    station.turn_page(3);
+    station.kill_at_page(&network, 3);
+    unmount_directories(&network, "srv");
+    let mut station = DeckStation::start(&mut network, 0, "").station;
+    mount_disk(&network);
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 3);
+    unmount_directories(&network, "srv disk");
+}
+
+#[test]
 fn closed_deck_does_not_return_from_under_the_mount_point() {
     if rerun_in_mount_namespace() {
         return;

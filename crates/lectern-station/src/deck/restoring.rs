@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::Result;
+use lectern_types::MediaKind;
 
 use super::open_deck::OpenDeck;
 use super::service::Selection;
@@ -92,11 +93,14 @@ impl Shared {
                 (deck.spec.directory.as_ref())
                     .is_some_and(|own| !own.is_older(deck.page_index, &directory))
             };
-            if driver.is_screen_requested()
+            if driver.inputs.by_kind[MediaKind::Screen as usize].is_captured
                 || self.decks.get_applied_selection() != Selection::default()
                 || driver.inputs.deck.as_ref().is_some_and(is_newer)
             {
                 directory.discard();
+            } else if driver.is_screen_requested() {
+                // A console repeats its request after a restart, which is no choice against this deck.
+                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
             } else if upload.is_some() {
                 driver.inputs.covered_page = position.covered_page.clone();
                 upload = driver.replace_deck(upload.take());

@@ -201,9 +201,7 @@ impl DeckDirectory {
     /// Returns whether the directory is no longer at its path, as after a mount. Saving a position restores it.
     pub(super) fn is_missing(&self) -> bool {
         let marker_path = self.storage.path.join(MARKER_FILE_NAME);
-        (lock_mutex(&self.storage.lock).as_ref()).is_some_and(|lock| {
-            lock.is_hidden() || marker_path.try_exists().is_ok_and(|exists| !exists)
-        })
+        self.storage.is_created() && marker_path.try_exists().is_ok_and(|exists| !exists)
     }
 
     /// Replaces the saved position, and keeps the directory from now on.
@@ -238,6 +236,7 @@ fn remove_hidden_deck(directory: Option<&HeldDirectory>) {
     {
         // The file system under the mount point may be read-only.
         _ = remove_durably(&path.join(POSITION_FILE_NAME));
+        _ = remove_durably(&path.join(MARKER_FILE_NAME));
         _ = fs::remove_dir_all(path.join(UPLOAD_DIRECTORY_NAME));
     }
 }

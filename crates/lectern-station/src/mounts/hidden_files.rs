@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use lectern_files::{
-    MARKER_DIRECTORY, check_free_space, copy_transfer_records, get_descriptor_path,
-    has_stored_transfers, iter_names,
+    MARKER_DIRECTORY, check_free_space, copy_transfer_records, get_descriptor_path, iter_names,
+    was_removed_from,
 };
 use lectern_record::is_unfinished;
 use nix::sys::statvfs::fstatvfs;
@@ -108,7 +108,7 @@ impl HiddenFiles {
         };
         let move_file = |name: &str| -> Result<()> {
             // A file that was removed from the disk is received again while that is missing.
-            if kind != ProblemKind::Files || !has_stored_transfers(&source, name, target)? {
+            if kind != ProblemKind::Files || !was_removed_from(&source, name, target)? {
                 store_file(name)?;
             }
             if self.min_write_time.is_none() {
