@@ -20,7 +20,9 @@
 
 **Fix.** A saved request records whether it was seen before the end. Such a request is not repeated, and one that a user made after the end is. A page withdraws a request that it has repeated by itself if the station hears of the end before it has won a slot.
 
-That includes an end by a presenter whose whole turn the station missed. Such a presenter says so for as long as it keeps its slot, and in the repetitions of its release, but the station cannot match that with its seminar. The state's `ending_grant` now reports it, and a page withdraws for a grant that it had not seen there.
+That includes an end by a presenter whose whole turn the station missed. Such a presenter says so for as long as it keeps its slot, and in the repetitions of its release, but the station cannot match that with its seminar. The state's `ending_grants` now reports it, and a page withdraws for a grant that it had never seen there, unless its station has kept the role.
+
+**What failed.** The first version reported one grant, and the page remembered only the last value. A model showed that the end of an earlier seminar then cancelled a presenter's return, after an outage or beside two such guests.
 
 **Test.** "a guest's page repeats after a restart only a request from after the end" in `tests/browser/seminar-end.test.js`, and "stays off air after a restart if another campus has ended the seminar and given up the role" in `tests/browser/sources.test.js`.
 

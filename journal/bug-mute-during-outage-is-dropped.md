@@ -6,6 +6,8 @@
 
 **Cause.** The page gives a command up after 5 s. Only a restart made it apply the saved choice later.
 
-**Fix.** The page repeats a failed mute or release when the station is back with the same process and request. It drops the mute if the source has been switched on in this browser or captured anew, and the release if this tab has joined the request again, or if 60 s have passed and a user has chosen anything since.
+**Fix.** The page repeats a failed mute or release when the station is back with the same process and request. It drops both if the stored choices or the deck have changed. It also drops a release after 60 s, or if the role has been requested since.
 
-**Test.** "deliver a mute of the room's microphone and a release after an outage" in `tests/browser/two-browsers.test.js`.
+**What failed.** The first version dropped a mute only for a new capture, and a release only after 60 s. A model showed that a late laptop then took another console's slides off air, or released a later presenter.
+
+**Test.** "deliver a mute of the room's microphone and a release after an outage, unless a user has chosen since" in `tests/browser/two-browsers.test.js`.

@@ -446,6 +446,15 @@ describe("the choice of sources", () => {
     });
     assert.equal(own.requested_media, null);
     await waitForText(lecturer.page, "#floor-lost", "You are off air");
+
+    // That end is known to the next request, even if an outage hides it before the next restart.
+    await clickButton(lecturer.page, "Go on air again");
+    await waitForText(lecturer.page, "#floor-detail", "You are the presenter");
+    network.injectFault("cut", lecturer.station, 8, "down");
+    await lecturer.waitForState(({ slots }) => slots.every(({ holder }) => holder !== "Mons"));
+    await waitForInputToSettle();
+    await lecturer.station.restart("SIGTERM");
+    await lecturer.waitForState(({ own }) => own.presenter === "presenting");
   });
 
   it("known issue: goes on air after a restart although another campus ended the seminar and fell silent", async () => {

@@ -210,19 +210,28 @@ describe("the captures of a laptop", () => {
     assert.equal((await campus.station.getState()).deck.is_replaced_by_capture, false);
   });
 
-  it("deliver a mute of the room's microphone and a release after an outage", async () => {
+  it("deliver a mute of the room's microphone and a release after an outage, unless a user has chosen since", async () => {
     await clickButton(laptop, "Mic");
     await campus.waitForMedia("");
     await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
     await laptop.locator('#microphone[aria-pressed="true"]').waitFor();
-    for (const [name, expected] of [
-      ["Mic", ""],
-      ["Release floor", undefined],
+    const { station } = campus;
+    const toggleMicrophone = async () => {
+      for (const change of ["remove", "add"]) await station.sendRequest("PATCH", "floor", { [change]: ["audio"] });
+    };
+    for (const [name, choose, expected] of [
+      ["Mic", toggleMicrophone, "audio"],
+      ["Mic", null, ""],
+      ["Release floor", () => station.sendRequest("POST", "presenter"), ""],
+      ["Release floor", null, undefined],
     ]) {
+      await waitForInputToSettle();
       const restoreConnections = relay.dropConnections();
       const isCommand = (request) => request.url().endsWith("/api/floor");
       await Promise.all([laptop.waitForEvent("requestfailed", isCommand), clickButton(laptop, name)]);
-      restoreConnections();
+      await choose?.();
+      await Promise.all([laptop.waitForResponse("**/api/state"), restoreConnections()]);
+      if (choose) await waitForInputToSettle();
       await campus.waitForMedia(expected);
     }
   });

@@ -253,7 +253,7 @@ interface StationState {
   called_question: string | null;
   slot_reserved: boolean;
   seminar_ended: boolean;
-  ending_grant: string | null;
+  ending_grants: string[];
   deck: DeckState | null;
   files: FilesState;
   shown_decks: (ShownDeck | null)[];

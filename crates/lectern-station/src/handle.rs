@@ -118,9 +118,9 @@ impl StationHandle {
         self.0.lock_driver().get_floor_view(self.get_time())
     }
 
-    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
-    pub fn find_ending_grant(&self) -> Option<GrantId> {
-        self.0.lock_driver().station.find_ending_grant()
+    /// Returns the former presenters that were heard to have ended a seminar, which need not be the own one.
+    pub fn list_ending_grants(&self) -> Vec<GrantId> {
+        self.0.lock_driver().station.list_ending_grants()
     }
 
     /// Returns the name of the presenter that fell silent and has not been heard or replaced since.

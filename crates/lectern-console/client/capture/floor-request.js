@@ -24,6 +24,7 @@ import { sendWithdrawal } from "./withdrawal.js";
 const SOURCE_TIMEOUT_MS = 300;
 /** A restarted station with a slow disk has reopened its deck by then. */
 const DECK_TIMEOUT_MS = 10_000;
+/** After a longer outage, other users may have taken the request over. */
 const LATE_RELEASE_LIMIT_MS = 60_000;
 
 export class FloorRequest {
@@ -129,10 +130,11 @@ export class FloorRequest {
   release() {
     this.#forgetRequest();
     recordRelease();
-    const [revision, time] = [this.#session.state.own.choices.revision, Date.now()];
-    // After a long outage, other users may have taken the request over.
-    const isCurrent = (/** @type {OwnStatus} */ { choices }) =>
-      !this.#sources.isFloorExpected && (choices.revision === revision || Date.now() - time < LATE_RELEASE_LIMIT_MS);
+    const [wasPresenter, time] = [this.#session.state.own.presenter !== "idle", Date.now()];
+    const isCurrent = (/** @type {OwnStatus} */ { presenter }) =>
+      !this.#sources.isFloorExpected &&
+      (wasPresenter || presenter === "idle") &&
+      Date.now() - time < LATE_RELEASE_LIMIT_MS;
     return sendWithdrawal(this.#session, "DELETE", {}, isCurrent).finally(() => this.#sources.closeCaptures());
   }
 
@@ -206,11 +208,13 @@ export class FloorRequest {
    * A restarted station hears of another campus's end only after its first state, but before it wins a slot.
    * @param {SavedRequest} saved
    */
-  #cancelAfterMissedEnd({ endingGrant }) {
+  #cancelAfterMissedEnd({ endingGrants }) {
     const { state, speakers } = this.#session;
     // Without another speaker, the end may come from an old disk.
     const isEndShown = state.seminar_ended && speakers.some(({ isOwn }) => !isOwn);
-    const isEndHeard = isEndShown || (state.ending_grant ?? endingGrant) !== endingGrant;
+    const isEndNew = state.ending_grants.some((grant) => !endingGrants.includes(grant));
+    // A station that has kept the role has missed no presenter.
+    const isEndHeard = (isEndShown || isEndNew) && !this.#session.isPresenting;
     if (isEndHeard || state.own.floor === "on_air") this.#provisional = null;
     if (isEndHeard) sendCommand("DELETE", "floor");
   }

@@ -29,7 +29,7 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {boolean} isPresenter
  * @property {boolean} precedesEnd Whether it was seen during a seminar, so that an end comes after the user's choice.
  * @property {boolean} isSeminarEnded Whether the seminar ended during it. Taking the role would start another.
- * @property {string | null} endingGrant The former presenter whose end was known, and so cancels nothing.
+ * @property {string[]} endingGrants The former presenters whose ends were known during it, and so cancel nothing.
  * @property {boolean} isScreenSoundMuted
  * @property {number} [screenContentId] The station's own screen content, if that was on air.
  * @property {DeckState | null} deck The slides that were shown, or that a shared screen had interrupted.
@@ -62,7 +62,7 @@ export function describeRequest({ state, updateWallTime }, sources, previousRequ
     isPresenter: own.presenter !== "idle",
     precedesEnd,
     isSeminarEnded: state.seminar_ended && (precedesEnd || own.presenter !== "idle"),
-    endingGrant: state.ending_grant,
+    endingGrants: [...new Set([...(previousRequest?.endingGrants ?? []), ...state.ending_grants])],
     isScreenSoundMuted: own.screen_sound_muted,
     screenContentId: isOwnScreenSent ? own.screen_content_id : undefined,
     deck: sources.isDeckShown || sources.isDeckInterrupted ? state.deck : null,

@@ -281,11 +281,7 @@ export class Sources {
   #stopSource(kind, mutesScreenSound = false) {
     this.#cancelStart(kind);
     this.#closeCapture(kind);
-    const getCaptureRevision = (/** @type {OwnStatus} */ own) =>
-      own.choices.capture_revisions[MEDIA_KINDS.indexOf(kind)];
-    const captureRevision = getCaptureRevision(this.#session.state.own);
-    const isCurrent = (/** @type {OwnStatus} */ own) =>
-      getSelection(kind) === "off" && getCaptureRevision(own) === captureRevision;
+    const isCurrent = () => getSelection(kind) === "off";
     return this.sendChange({ remove: [kind], mute_screen_sound: mutesScreenSound }, isCurrent);
   }
 

@@ -59,9 +59,9 @@ pub struct StateResponse {
     pub slot_reserved: bool,
     /// Whether the last presenter has ended the seminar.
     pub seminar_ended: bool,
-    /// A former presenter that was heard to have ended a seminar, even if this station missed its turn.
+    /// The former presenters that were heard to have ended a seminar, even if this station missed their turns.
     #[serde(default)]
-    pub ending_grant: Option<GrantText>,
+    pub ending_grants: Vec<GrantText>,
     /// The current poll.
     pub poll: Option<PollResponse>,
     /// The polls during which this station presented, oldest first.
@@ -272,7 +272,7 @@ impl StateResponse {
             called_question: state.chair.called_id.map(QuestionIdText),
             slot_reserved: state.chair.floor_policy.is_slot_reserved,
             seminar_ended: state.seminar.is_closed,
-            ending_grant: station.find_ending_grant().map(GrantText),
+            ending_grants: Vec::from_iter(station.list_ending_grants().into_iter().map(GrantText)),
             poll: state.poll.as_deref().map(Into::into),
             poll_records: Vec::from_iter(
                 state.poll_records.iter().map(|record| (&**record).into()),

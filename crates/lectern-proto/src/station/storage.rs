@@ -72,9 +72,9 @@ impl Station {
         self.state.get_write_progress()
     }
 
-    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
-    pub fn find_ending_grant(&self) -> Option<GrantId> {
-        self.state.find_ending_grant()
+    /// Returns the former presenters that were heard to have ended a seminar, which need not be the own one.
+    pub fn list_ending_grants(&self) -> Vec<GrantId> {
+        self.state.list_ending_grants()
     }
 
     /// Marks the coming release of the current grant as no decision of a user, as in a shutdown.

@@ -44,11 +44,12 @@ impl SoftState {
         }
     }
 
-    /// Returns a former presenter that was heard to have ended a seminar, which need not be the own one.
-    pub fn find_ending_grant(&self) -> Option<GrantId> {
+    /// Returns the former presenters that were heard to have ended a seminar, which need not be the own one.
+    pub fn list_ending_grants(&self) -> Vec<GrantId> {
         (self.get_reports().into_iter().flatten())
-            .find_map(|(grant, report)| report.has_ended_seminar.then_some(grant))
-            .or(self.released_ending_grant)
+            .filter_map(|(grant, report)| report.has_ended_seminar.then_some(grant))
+            .chain(self.released_ending_grant)
+            .collect()
     }
 
     /// Returns whether `grant` was the last presenter of the running seminar. It may have left before its next summary.
