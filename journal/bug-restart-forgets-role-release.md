@@ -6,6 +6,9 @@
 
 **Cause.** The release was stored only as the time without a speaker, which is absent while one is on air.
 
-**Fix.** The file has a flag for it. A new process has heard no slot yet, so it keeps the title until it has heard a speaker.
+**Fix.** The checkpoint holds the release, which counts again once the grant is resumed.
 
 **Test.** `last_speaker_that_restarts_after_giving_up_the_role_follows_the_45_s`.
+
+**What failed.** A flag in the state file. A model on real stations showed that it outlasted a downtime that hid a later presenter, so the station ended a running seminar 45 s after that one crashed:
+`release_from_before_a_downtime_does_not_end_the_seminar_of_a_later_presenter`. A last speaker that loses its grant in the restart cannot rule that out, and keeps the entries.

@@ -7,11 +7,18 @@ A model reduced and read the failures of `lectern explore --series --seed 200000
 | Seed | What the reduced scenario showed | Fix | Test, which failed before |
 |---|---|---|---|
 | 2001348 | A campus kept four earlier polls. After an end, a presenter that had missed five returned one, which looked new. | It keeps 100, and the answers of four. | `poll_that_many_have_replaced_stays_removed_after_the_end` |
-| 2005132 | A rebooted campus took a presenter's fast clock for a long downtime, although the previous rank was from the same clock. | The new rank must also be 15 minutes above the stored one. | `rebooted_campus_keeps_its_seminar_if_both_presenters_clocks_are_ahead` |
+| 2005132, reduced | A rebooted campus took a presenter's fast clock for a long downtime, although the previous rank was from the same clock. | The new rank must also be 15 minutes above the stored one. | `rebooted_campus_keeps_its_seminar_if_both_presenters_clocks_are_ahead` |
 | 2001874 | A campus without a title adopted one that it had seen replaced, raised its rank, and then offered it against the newer one. | Such a title refuses no other. | `scenarios/series/outdated-title-after-a-clearing.toml` |
 | 2003297 | A repeated end reopened an expired seminar that had continued under the same ID, and dismissed its questions. | An end at a lower rank reopens nothing. | `scenarios/series/repeated-end-after-an-expiry.toml` |
 
 **Cost.** A campus's state file holds the text of up to 100 polls that it did not present.
+
+**Result.** 47 of the same seeds fail. 2001348, 2001874, 2003297 and 2009643 pass. The whole of 2005132 still fails, because its presenter's clock also steps by two hours. Two seeds fail that passed before:
+
+| Seed | What it shows |
+|---|---|
+| 2009561 | A station deletes the returned title of an ended seminar, as it now should. The checker permits a transmission for the removal of any other entry, but not of a title, and reports `silent_receivers`. |
+| 2009588 | A campus boots with a clock two hours behind, after 15 minutes, and returns a reply. By reading, the presenter's rank hid it before, and a stored rank from a fast clock now prevents that. The rule stays, since it keeps entries where the clocks disagree. |
 
 ## Open
 

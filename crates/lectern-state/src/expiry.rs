@@ -41,8 +41,6 @@ pub(crate) struct ExpiryTimers {
     pub last_presenter: Option<GrantId>,
     /// Whether the user of `last_presenter` is known to have given up the role.
     pub is_role_released: bool,
-    /// Whether an earlier process heard a speaker after that release, and this one has heard none yet.
-    pub is_speaker_awaited: bool,
     /// Whether `end_time` waits for the first summary of a holder.
     is_end_deferred: bool,
     end_time: Option<LocalTime>,
@@ -62,7 +60,6 @@ impl ExpiryTimers {
     }
 
     pub(crate) fn set_channel_use(&mut self, now: LocalTime, channel_use: ChannelUse) {
-        self.is_speaker_awaited &= channel_use != ChannelUse::Speaker;
         let end_time = match channel_use {
             ChannelUse::Idle => self.end_time.or(Some(now + END_TIMEOUT)),
             ChannelUse::Unknown => self.end_time,
@@ -93,16 +90,10 @@ impl ExpiryTimers {
         Self {
             last_presenter: None,
             is_role_released: idle_duration.is_some(),
-            is_speaker_awaited: false,
             is_end_deferred: false,
             end_time: idle_duration.map(|duration| store_time - duration + END_TIMEOUT),
             timeout_time: Some(start_time + PRESENTER_TIMEOUT),
         }
-    }
-
-    /// Restores a release of the role, after which a speaker may have stayed on air.
-    pub(crate) fn restore_role_release(&mut self) {
-        self.is_speaker_awaited = !std::mem::replace(&mut self.is_role_released, true);
     }
 
     /// Returns when the 15 minutes run out.

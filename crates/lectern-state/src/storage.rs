@@ -109,7 +109,6 @@ impl Storage {
         }
         let (mut state, timers) = self.snapshot.clone()?;
         state.vacancy = timers.get_vacancy(now);
-        state.is_role_released = timers.is_role_released;
         state.poll_age = self.poll_opening_time.map(|time| now - time);
         state.end_age = self.end_time.map(|(id, time)| (id, now - time));
         state.speaker_age = Some(now - speaker_time);

@@ -413,17 +413,28 @@ fn last_speaker_that_restarts_after_giving_up_the_role_follows_the_45_s() {
     let mut network = Network::start_with_entries();
     network.run_command(LECTURER, Command::ReleasePresenter);
     for _ in 0..2 {
-        network.start_station(LECTURER);
-        network.advance_s(1);
+        network.restart_with_checkpoint(LECTURER);
+        network.request_floor(LECTURER);
     }
-    network.request_floor(LECTURER);
-    network.advance_s(10);
-    assert_eq!(&*network.hosts[LECTURER].view.title, "Optics");
+    network.assert_entries();
     network.run_command(LECTURER, Command::ReleaseFloor);
     network.advance_s(50);
     assert!(network.hosts[LECTURER].view.seminar.is_closed);
     network.take_role(LECTURER);
     network.assert_shown(&[], &[], None);
+}
+
+#[test]
+fn release_from_before_a_downtime_does_not_end_the_seminar_of_a_later_presenter() {
+    let mut network = Network::start_with_entries();
+    network.request_floor(SUCCESSOR);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.stop_station(SUCCESSOR);
+    network.start_station(LECTURER);
+    network.advance_s(55);
+    network.assert_shown(&["Why?"], &["Yes."], Some(PollPhase::Open));
 }
 
 #[test]

@@ -113,6 +113,12 @@ impl Network {
 
     /// Replaces the process by one that finds its checkpoint, and presents.
     pub fn resume_role(&mut self, index: usize) {
+        self.restart_with_checkpoint(index);
+        self.take_role(index);
+    }
+
+    /// Replaces the process by one that finds its checkpoint.
+    pub fn restart_with_checkpoint(&mut self, index: usize) {
         let (now, mut checkpoint) = (self.now, None);
         self.get_station(index)
             .update_checkpoint(now, &mut checkpoint);
@@ -123,7 +129,6 @@ impl Network {
         station.restore_checkpoint(checkpoint.unwrap());
         let (content, time) = disk.unwrap();
         station.restore_state(now, &content, now - time).unwrap();
-        self.take_role(index);
     }
 
     pub fn get_station(&mut self, index: usize) -> &mut Station {

@@ -20,7 +20,6 @@ impl Seminar {
             items: items.into_iter().filter(|item| !item.is_empty()).collect(),
             is_slot_reserved: self.chair.directives.is_slot_reserved,
             is_ended: self.is_ended,
-            is_role_released: false,
             vacancy: None,
             poll_age: None,
             end_age: None,

@@ -60,9 +60,7 @@ impl SoftState {
 
     /// A presenter without a description of its own goes on announcing its predecessor's title.
     pub(super) fn update_title(&mut self, now: LocalTime) {
-        let timers = &self.expiry_timers;
-        let is_abandoned =
-            timers.is_role_released && !timers.is_speaker_awaited || self.seminar.is_over;
+        let is_abandoned = self.expiry_timers.is_role_released || self.seminar.is_over;
         // The channel also looks idle until a restarted presenter has resumed its grant.
         let is_idle = match self.resumed_role.is_some() && self.first_presenter_time.is_none() {
             true => now - self.last_presenter_time >= MAX_DETECTION_DELAY,

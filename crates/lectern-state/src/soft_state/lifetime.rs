@@ -103,7 +103,11 @@ impl SoftState {
         let is_released =
             self.get_presenter_grant().is_none() && (is_own_release || grants.any(reports_release));
         self.released_role_grant.take_if(|_| is_released);
-        self.expiry_timers.is_role_released |= is_released;
+        // A downtime that lost the grant may have hidden a later presenter.
+        let is_release_resumed = self.first_presenter_time.is_none()
+            && (self.vacancy_grant)
+                .is_some_and(|grant| self.floor.floor_status.grant() == Some(grant));
+        self.expiry_timers.is_role_released |= is_released || is_release_resumed;
         self.expiry_timers
             .set_channel_use(now, self.get_channel_use());
         if let Some(expiry) = self.expiry_timers.poll_expiry(now) {

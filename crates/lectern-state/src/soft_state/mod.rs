@@ -71,6 +71,8 @@ pub struct SoftState {
     interrupted_role: Option<InterruptedRole>,
     /// The role that an earlier process held under a resumable grant, until this one presents under another.
     resumed_role: Option<RoleCheckpoint>,
+    /// The grant that an earlier process held after a user had given up the presenter role.
+    vacancy_grant: Option<GrantId>,
     /// The local time at which the wall clock read 0.
     unix_epoch: LocalTime,
     /// When this process first named a presenter, which may be itself.
@@ -122,6 +124,7 @@ impl SoftState {
             storage: Storage::default(),
             interrupted_role: None,
             resumed_role: None,
+            vacancy_grant: None,
             unix_epoch: now,
             first_presenter_time: None,
             last_presenter_time: now,

@@ -64,9 +64,6 @@ impl SoftState {
     ) {
         let store_time = now - age.min(MAX_DESCRIPTION_AGE);
         let mut timers = ExpiryTimers::from_vacancy(store_time, state.vacancy, REFRESH_INTERVAL);
-        if state.is_role_released {
-            timers.restore_role_release();
-        }
         // The timers would have stopped at the first presenter, had the state been read in time.
         let stop_time = self.first_presenter_time.unwrap_or(now);
         let unverified_deadline_s =

@@ -18,6 +18,9 @@ pub struct StateCheckpoint {
     max_item_version: u32,
     end_count: u8,
     role: Option<RoleCheckpoint>,
+    /// The own grant, if the last presenter's user has given up the role.
+    #[serde(default)]
+    vacancy_grant: Option<GrantId>,
 }
 
 /// What the presenter announces under `grant`, and a disk may lack.
@@ -56,6 +59,8 @@ impl SoftState {
             max_item_version: self.announcer.carousel.get_max_version(),
             end_count: self.seminar.chair.end_count,
             role: self.build_role_checkpoint(),
+            vacancy_grant: (self.floor.floor_status.grant())
+                .filter(|_| self.expiry_timers.is_role_released),
         }
     }
 
@@ -92,7 +97,7 @@ impl SoftState {
             self.expiry_timers =
                 ExpiryTimers::from_vacancy(self.last_presenter_time, None, Duration::ZERO);
         }
-        self.resumed_role = checkpoint.role;
+        (self.resumed_role, self.vacancy_grant) = (checkpoint.role, checkpoint.vacancy_grant);
     }
 
     /// Restores the end and, if the station presents under the grant that had them, the other

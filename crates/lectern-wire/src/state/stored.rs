@@ -47,7 +47,6 @@ const ORPHANED_REPLIES_FIELD: u8 = 12;
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
-const ROLE_RELEASED_FLAG: u8 = 4;
 const DELETED_TITLE_FLAG: u8 = 1;
 const CLEARED_TITLE_FLAG: u8 = 2;
 const MIGRATED_TITLE_FLAG: u8 = 4;
@@ -66,8 +65,6 @@ pub struct StoredState {
     pub is_slot_reserved: bool,
     /// Whether the last presenter has ended the seminar.
     pub is_ended: bool,
-    /// Whether the last presenter's user has given up the role, and the 45 s have not run out.
-    pub is_role_released: bool,
     /// `None` while there is a presenter, and when the last one's seminar has timed out.
     pub vacancy: Option<Vacancy>,
     /// The longest time for which the current poll can have existed, if that is known.
@@ -220,8 +217,7 @@ impl StoredState {
         write_field(&mut bytes, FLAGS_FIELD, |value| {
             value.put_u8(
                 (u8::from(self.is_slot_reserved) * RESERVED_SLOT_FLAG)
-                    | (u8::from(self.is_ended) * ENDED_FLAG)
-                    | (u8::from(self.is_role_released) * ROLE_RELEASED_FLAG),
+                    | (u8::from(self.is_ended) * ENDED_FLAG),
             )
         });
         if let Some(vacancy) = self.vacancy {
@@ -299,7 +295,6 @@ impl StoredState {
                     let flags = value.read_u8()?;
                     state.is_slot_reserved = flags & RESERVED_SLOT_FLAG != 0;
                     state.is_ended = flags & ENDED_FLAG != 0;
-                    state.is_role_released = flags & ROLE_RELEASED_FLAG != 0;
                 }
                 VACANCY_FIELD => {
                     state.vacancy = Some(Vacancy {
