@@ -9,3 +9,6 @@
 **Fix.** A process that has heard no presenter follows a running seminar of a higher rank on a disk. One that repeats an end starts a seminar for it, as for a campus. A poll that the file shows as replaced stays replaced, and the description of the newer file counts.
 
 **Test.** `disk_that_is_read_after_an_older_one_returns_its_seminar` failed before.
+
+**A regression**, which a model found by reading: under a clock that is behind, every file has the age 0, so the last one that was read set the description. Such a file now replaces none:
+`older_disk_does_not_replace_the_description_under_a_clock_that_is_behind` failed before.

@@ -240,3 +240,14 @@ fn rebooted_campus_keeps_its_seminar_if_both_presenters_clocks_are_ahead() {
     network.advance_s(10);
     assert_eq!(network.hosts[SUCCESSOR].view.questions.len(), 2);
 }
+
+#[test]
+fn older_disk_does_not_replace_the_description_under_a_clock_that_is_behind() {
+    let mut network = Network::start_with_entries();
+    let older_disk = network.hosts[LECTURER].disk.clone();
+    network.run_command(LECTURER, Command::SetDescription("Acoustics".into()));
+    network.stop_station(LECTURER);
+    reboot_station(&mut network, LECTURER, -HOUR_S);
+    set_clock_error(&mut network, LECTURER, &older_disk, -HOUR_S);
+    assert_eq!(&*network.hosts[LECTURER].view.own_description, "Acoustics");
+}

@@ -43,8 +43,10 @@ impl SoftState {
         text: Arc<str>,
         store_time: LocalTime,
     ) {
+        // A wall clock that is behind dates every file at `now`.
         if self.has_entered_description
-            || (self.description_store_time).is_some_and(|time| time >= store_time)
+            || (self.description_store_time)
+                .is_some_and(|time| time >= store_time || store_time >= now)
         {
             return;
         }

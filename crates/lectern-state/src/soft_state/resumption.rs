@@ -19,7 +19,6 @@ pub struct StateCheckpoint {
     end_count: u8,
     role: Option<RoleCheckpoint>,
     /// The own grant, if the last presenter's user has given up the role.
-    #[serde(default)]
     vacancy_grant: Option<GrantId>,
 }
 
