@@ -321,3 +321,52 @@ fn removed_file_stays_removed_on_either_side_of_a_late_mount() {
         0
     );
 }
+
+/// The overlay shows the files of `srv` under another device, so they look like copies of the hidden ones.
+#[test]
+fn mount_over_its_own_backing_directory_loses_no_file() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    configure_missing_disk(&network);
+    let paths = [
+        "recordings/a.mkv",
+        "files/a",
+        "files/.lectern/received/a",
+        "files/.lectern/transfers/0",
+    ]
+    .map(|name| network.get_path("srv").join(name));
+    for path in &paths {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let file = fs::File::create(path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let options = "--record srv/recordings --files-directory srv/files --state-directory srv/state";
+    let mut station = network.start_station(0, options);
+    for kind in [ProblemKind::Recording, ProblemKind::Files] {
+        station.wait_for_problem(kind);
+    }
+    station.send_command("PUT", "/api/description", json!({"text": "old"}));
+    mount_overlay(&network);
+    station.send_command("PUT", "/api/description", json!({"text": "new"}));
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    unmount_directories(&network, "srv /etc/fstab");
+
+    let station = network.start_station(0, "--state-directory srv/state");
+    let missing_paths = Vec::from_iter(paths.iter().filter(|path| !path.exists()));
+    assert!(missing_paths.is_empty(), "{missing_paths:?}");
+    wait_until("the description is restored", TIMEOUT, || {
+        (&*station.get_state().own.description == "new").then_some(())
+    });
+}
+
+/// Mounts at `srv` an overlay that stores its files in the directory that it covers.
+pub fn mount_overlay(network: &TestNetwork) {
+    for command_line in [
+        "mkdir lower work",
+        "mount -n -t overlay -o lowerdir=lower,upperdir=srv,workdir=work,userxattr none srv",
+    ] {
+        run_to_success(&mut network.create_command(command_line));
+    }
+}

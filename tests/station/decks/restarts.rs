@@ -11,7 +11,9 @@ use serde_json::json;
 
 use super::disks::select_state_disk;
 use super::{DeckStation, create_blank_deck, remove_uploaded_files, wait_for_saved_page};
-use crate::mounts::{create_disk, mount_disk, rerun_in_mount_namespace, unmount_directories};
+use crate::mounts::{
+    create_disk, mount_disk, mount_overlay, rerun_in_mount_namespace, unmount_directories,
+};
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{create_command, wait_until};
 
@@ -158,6 +160,26 @@ fn deck_follows_a_late_disk_and_its_detachment() {
     station.turn_page(3);
     station.kill_at_page(&network, 3);
     assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 3);
+}
+
+#[test]
+fn deck_outlasts_a_mount_over_its_own_backing_directory() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::create_dir(network.get_path("srv")).unwrap();
+    symlink("srv", network.get_path("state")).unwrap();
+    let mut station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.upload_deck(&create_blank_deck(3)).0, 200);
+    wait_for_saved_page(&network, 1);
+    mount_overlay(&network);
+    station.turn_page(2);
+    let status = station.station.process.terminate(TIMEOUT);
+    assert!(status.unwrap().success());
+    unmount_directories(&network, "srv");
+    let station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.get_state().deck.map(|deck| deck.page), Some(2));
 }
 
 #[test]

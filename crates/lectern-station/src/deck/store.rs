@@ -231,7 +231,7 @@ impl Drop for DeckDirectory {
 /// Empties `directory` if a mount hides it, because a later start before the mount would restore its deck.
 fn remove_hidden_deck(directory: Option<&HeldDirectory>) {
     if let Some(path) = directory
-        .filter(|held| held.is_hidden())
+        .filter(|held| held.is_safe_to_empty())
         .map(HeldDirectory::get_path)
     {
         // The file system under the mount point may be read-only.

@@ -6,6 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use lectern_files::get_descriptor_path;
+use tempfile::NamedTempFile;
+
+use super::default_if_missing;
 
 /// Its methods wait for the disk.
 pub(crate) struct HeldDirectory {
@@ -34,6 +37,27 @@ impl HeldDirectory {
                 Err(error) => error.kind() == ErrorKind::NotFound,
             })
     }
+
+    /// Returns whether the directory is hidden, and removing its files leaves those of the mount intact.
+    pub fn is_safe_to_empty(&self) -> bool {
+        self.is_hidden()
+            && (self.real_path.as_ref()).is_some_and(|path| {
+                matches!(is_backing_directory(&self.get_path(), path), Ok(false))
+            })
+    }
+}
+
+/// Returns whether a file that is created in `directory` appears in `visible_path`.
+///
+/// An overlay or bindfs can show the files of the directory that it covers, under another device and inode.
+/// The probe has a new name, because such a file system can cache its lookups.
+pub(crate) fn is_backing_directory(directory: &Path, visible_path: &Path) -> io::Result<bool> {
+    // The error's own message names the probe, which differs at each attempt.
+    let probe = NamedTempFile::new_in(directory).map_err(|error| error.kind().into());
+    default_if_missing(probe.and_then(|probe| {
+        let name = probe.path().file_name().unwrap_or_default();
+        visible_path.join(name).try_exists()
+    }))
 }
 
 /// A mount, or a restored backup, can put another directory at the path of an open one.

@@ -10,7 +10,7 @@ mod writer;
 
 pub(crate) use dated_file::BOOT_ID;
 pub use dated_file::{DatedContent, DatedFile, RestoreResult};
-pub(crate) use held_directory::{HeldDirectory, get_file_id};
+pub(crate) use held_directory::{HeldDirectory, get_file_id, is_backing_directory};
 pub(crate) use monitor::{
     DiskMonitor, STALL_TIMEOUT, run_until_stalled, run_with_timeout, spawn_disk_thread,
 };

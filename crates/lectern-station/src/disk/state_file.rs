@@ -205,7 +205,7 @@ impl Storage {
         }
         // A later start before the mount would take the hidden file for the newest state.
         for hidden in self.held_directories.drain(..hidden_count) {
-            if hidden.is_hidden() {
+            if hidden.is_safe_to_empty() {
                 // The file system under the mount point may be read-only.
                 _ = remove_durably(&hidden.get_path().join(self.name));
             }

@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 
 use super::progress::MoveProgress;
 use crate::ProblemKind;
-use crate::disk::default_if_missing;
+use crate::disk::{default_if_missing, is_backing_directory};
 
 /// An unfinished recording without a write for this long was left by a crash.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(10);
@@ -111,7 +111,7 @@ impl HiddenFiles {
             if kind != ProblemKind::Files || !was_removed_from(&source, name, target)? {
                 store_file(name)?;
             }
-            if self.min_write_time.is_none() {
+            if self.min_write_time.is_none() && !is_backing_directory(&source, target)? {
                 fs::remove_file(source.join(name))?;
             } else if kind == ProblemKind::Recording {
                 // The file system under the mount point may be read-only.
@@ -130,7 +130,12 @@ impl HiddenFiles {
             }
         }
         if kind == ProblemKind::Files && result.is_ok() {
-            copy_transfer_records(&source, target, self.min_write_time)?;
+            // With a `min_time`, the records stay in `source`.
+            let min_time = self.min_write_time.or_else(|| {
+                let may_be_shared = is_backing_directory(&source, target).unwrap_or(true);
+                may_be_shared.then_some(SystemTime::UNIX_EPOCH)
+            });
+            copy_transfer_records(&source, target, min_time)?;
         }
         result
     }
