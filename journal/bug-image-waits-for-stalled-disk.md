@@ -8,7 +8,7 @@
 
 **Fix.** The images are copied into one memory file when the deck opens, and the renderers read that. One file for each image would need up to 2,000 descriptors.
 
-**Cost.** Up to 256 MiB of memory, as for a PDF file, and the deck opens only when all of its images have been read.
+**Cost.** Up to 256 MiB of memory, as for a PDF file, and the deck opens only when all of its images have been read, or [after 5 s](bug-slow-disk-refuses-image-deck.md).
 
 **Still open.** A directory has no limit on its total size, and 2,000 images may have 256 MiB each. One over 256 MiB is still read from its disk, because refusing it would break decks that open today.
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use lectern_picture::h264::split_nal_units;
+use lectern_picture::h264::{START_CODE, is_slice, split_nal_units};
 use lectern_rtp::{Packetizer, RtpFrame, SourceSelector};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
@@ -268,6 +268,20 @@ fn assert_last_frame_is_sent_only_whole(options: &str) {
 #[test]
 fn only_slide_in_444_is_not_sent_without_its_last_slice() {
     assert_last_frame_is_sent_only_whole("-frames:v 1 -slices 2 -pix_fmt yuv444p");
+}
+
+#[test]
+fn parameter_sets_before_every_slice_make_no_keyframe_incomplete() {
+    let network = TestNetwork::start(Profile::Clear, 1);
+    let keyframe = encode_clip(&network, PATTERN, "-frames:v 1 -slices 3").remove(0);
+    let (slices, headers): (Vec<_>, Vec<_>) = split_nal_units(&keyframe).partition(is_slice);
+    for slice_count in [2, 3] {
+        let nal_units =
+            (slices[..slice_count].iter()).flat_map(|slice| headers.iter().chain([slice]));
+        let data = Vec::from_iter(nal_units.flat_map(|unit| [&START_CODE, *unit].concat()));
+        let is_incomplete = lectern_ingest::has_incomplete_picture(&[data]).unwrap();
+        assert_eq!(is_incomplete, slice_count == 2);
+    }
 }
 
 #[test]

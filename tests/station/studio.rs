@@ -253,26 +253,62 @@ fn kill_clip_decoders(file_name: &str) {
     assert!((80..105).contains(levels.last().unwrap()), "{levels:?}");
 }
 
-#[test]
-fn unplugged_pulse_source_is_a_problem_and_is_not_replaced_by_another() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
+/// Starts a server with `module`, and returns the directory that has its socket at `pulse/native`.
+fn start_pulse_server(
+    network: &TestNetwork,
+    module: &str,
+) -> (tempfile::TempDir, impl Sized + use<>) {
     // The path of a socket has at most 107 bytes.
     let home = tempfile::tempdir().unwrap();
-    let socket_path = home.path().join("socket");
-    let variables = [
-        ("PULSE_SERVER", format!("unix:{}", socket_path.display())),
-        ("HOME", home.path().display().to_string()),
-        ("XDG_RUNTIME_DIR", home.path().display().to_string()),
-    ];
+    let socket_path = home.path().join("pulse/native");
     let mut command = network.create_command(
         "pulseaudio -n --exit-idle-time=-1 --disable-shm --use-pid-file=no --realtime=no --high-priority=no",
     );
-    let module = format!(
-        "module-native-protocol-unix socket={}",
+    let protocol = format!(
+        "module-native-protocol-unix auth-anonymous=1 socket={}",
         socket_path.display()
     );
-    command.args(["-L", &module, "-L", "module-sine-source frequency=1000"]);
-    let _server = spawn_process(command.envs(variables.clone()));
+    command.args(["-L", module, "-L", &protocol]);
+    let server =
+        spawn_process(command.envs([("HOME", home.path()), ("XDG_RUNTIME_DIR", home.path())]));
+    wait_until("the server listens", TIMEOUT, || {
+        std::os::unix::net::UnixStream::connect(&socket_path).ok()
+    });
+    (home, server)
+}
+
+#[test]
+fn pulse_source_of_another_server_than_the_default_one_is_sent() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (home, _default_server) = start_pulse_server(&network, "module-sine-source frequency=1000");
+    let (directory, _selected_server) = start_pulse_server(
+        &network,
+        "module-sine-source source_name=microphone frequency=3000",
+    );
+    let (mut command, console) =
+        network.create_station_command(0, "--audio-input pulse:microphone");
+    command.envs([("HOME", home.path()), ("XDG_RUNTIME_DIR", home.path())]);
+    command.env("PULSE_SERVER", directory.path().join("pulse/native"));
+    let _receiver = network.start_receiver(1);
+    let sender = TestStation::start(command, console, &network.get_path("station-0.log"));
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    wait_until("the microphone is heard", TIMEOUT, || {
+        (measure_tones(&probe, [3000.0])[0] > 0.2).then_some(())
+    });
+}
+
+#[test]
+fn unplugged_pulse_source_is_a_problem_and_is_not_replaced_by_another() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (home, _server) = start_pulse_server(&network, "module-sine-source frequency=1000");
+    let variables = [
+        (
+            "PULSE_SERVER",
+            format!("unix:{}/pulse/native", home.path().display()),
+        ),
+        ("HOME", home.path().display().to_string()),
+        ("XDG_RUNTIME_DIR", home.path().display().to_string()),
+    ];
     let (mut command, console) =
         network.create_station_command(0, "--audio-input pulse:microphone");
     let _receiver = network.start_receiver(1);
@@ -341,6 +377,38 @@ fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
         server.send_signal(Signal::SIGTERM);
         wait_until("the display ends", TIMEOUT, || server.poll_exit_status());
     }
+}
+
+#[test]
+fn capture_continues_while_its_display_refuses_new_clients() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let display = format!(":{}", 51_000 + std::process::id() % 5000);
+    // One Xauthority entry for any address and display, with a cookie of 16 bytes.
+    let entry = b"\xff\xff\0\0\0\0\0\x12MIT-MAGIC-COOKIE-1\0\x100123456789abcdef";
+    for name in ["server-authority", "client-authority"] {
+        std::fs::write(network.get_path(name), entry).unwrap();
+    }
+    let mut server = spawn_process(&mut network.create_command(&format!(
+        "Xvfb {display} -screen 0 160x96x24 -noreset -auth server-authority"
+    )));
+    let (mut command, console) =
+        network.create_station_command(0, &format!("--codec h264 --video-input x11:{display}"));
+    command.env("XAUTHORITY", network.get_path("client-authority"));
+    let _receiver = network.start_receiver(1);
+    let sender = TestStation::start(command, console, &network.get_path("station-0.log"));
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Video);
+    wait_until("the display is captured", TIMEOUT, || {
+        let size = decode_size(&probe.wait_for_frames(read_time(), 60));
+        (size == Some(PictureSize::new(160, 96))
+            && sender.find_problem(ProblemKind::VideoInput).is_none())
+        .then_some(())
+    });
+    std::fs::remove_file(network.get_path("client-authority")).unwrap();
+    // These frames span two measurements of the display's size.
+    probe.wait_for_frames(read_time(), 120);
+    assert_eq!(sender.find_problem(ProblemKind::VideoInput), None);
+    server.send_signal(Signal::SIGTERM);
+    wait_until("the display ends", TIMEOUT, || server.poll_exit_status());
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use lectern_codec::{ImageSnapshot, SlideFiles};
 use nix::sys::memfd::{MFdFlags, memfd_create};
@@ -51,12 +52,13 @@ impl DeckSource {
         })
     }
 
-    /// Adds a snapshot of any images. If they exceed [`MAX_DECK_BYTES`] together, or one cannot be read,
-    /// they stay on their disk, and the renderer names the error.
-    pub fn copy_images(mut self) -> Result<Self, DeckError> {
+    /// Adds a snapshot of any images. If they exceed [`MAX_DECK_BYTES`] together, or one cannot be read
+    /// before `deadline`, they stay on their disk, and the renderer names any error.
+    pub fn copy_images(mut self, deadline: Instant) -> Result<Self, DeckError> {
         if self.has_images {
             let mut file = create_memory_file()?;
-            let result = ImageSnapshot::write_images(&self.path, MAX_DECK_BYTES, &mut file);
+            let result =
+                ImageSnapshot::write_images(&self.path, MAX_DECK_BYTES, deadline, &mut file);
             self.snapshot = result.ok().map(|()| file.into());
         }
         Ok(self)
@@ -83,4 +85,23 @@ pub(crate) fn read_memory_file(file: &File) -> io::Result<Vec<u8>> {
     let mut data = vec![0; file.metadata()?.len() as usize];
     std::os::unix::fs::FileExt::read_exact_at(file, &mut data, 0)?;
     Ok(data)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn images_stay_on_their_disk_after_the_deadline() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("1.png"), "content").unwrap();
+        for (timeout_s, has_snapshot) in [(0, false), (600, true)] {
+            let deadline = Instant::now() + Duration::from_secs(timeout_s);
+            let source = DeckSource::read(directory.path()).unwrap();
+            let source = source.copy_images(deadline).unwrap();
+            assert_eq!(source.snapshot.is_some(), has_snapshot);
+        }
+    }
 }

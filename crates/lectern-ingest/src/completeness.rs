@@ -1,8 +1,10 @@
 //! Finds missing slices in H.264 of any profile. No header says how many slices a picture has.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 
+use lectern_picture::h264::{START_CODE, split_nal_units};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use crate::error::IngestError;
@@ -19,7 +21,13 @@ pub fn has_incomplete_picture(chain: &[impl AsRef<[u8]>]) -> Result<bool, Ingest
     let descriptor = memfd_create(c"chain", MFdFlags::MFD_CLOEXEC);
     let mut file = File::from(descriptor.map_err(io::Error::from)?);
     for access_unit in chain {
-        file.write_all(access_unit.as_ref())?;
+        // ffmpeg begins a picture at each parameter set, which some encoders repeat before every slice.
+        let mut written_units = HashSet::new();
+        for nal_unit in split_nal_units(access_unit.as_ref()) {
+            if written_units.insert(nal_unit) {
+                file.write_all(&[&START_CODE, nal_unit].concat())?;
+            }
+        }
     }
     file.rewind()?;
     let arguments = Vec::from_iter(split_arguments(CHECK_OPTIONS));

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use super::files::{is_slide_file, list_image_paths};
 
@@ -23,10 +24,20 @@ pub struct ImageSnapshot {
 
 impl ImageSnapshot {
     /// Copies the images of `directory`, which may also be one image, to `output` without parsing them.
-    /// It fails if they exceed `max_bytes` together.
-    pub fn write_images(directory: &Path, max_bytes: u64, output: &mut File) -> io::Result<()> {
+    /// It fails if they exceed `max_bytes` together, or if one is left at `deadline`.
+    pub fn write_images(
+        directory: &Path,
+        max_bytes: u64,
+        deadline: Instant,
+        output: &mut File,
+    ) -> io::Result<()> {
+        let check_deadline = || match Instant::now() < deadline {
+            true => Ok(()),
+            false => Err(io::ErrorKind::TimedOut),
+        };
         let mut images = Vec::new();
         for path in list_image_paths(directory)? {
+            check_deadline()?;
             let length = match is_slide_file(&path).then(|| path.metadata()).transpose()? {
                 Some(metadata) if !metadata.is_file() => {
                     return Err(io::ErrorKind::InvalidInput.into());
@@ -39,6 +50,7 @@ impl ImageSnapshot {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         for (path, length) in images {
+            check_deadline()?;
             let name = path.as_os_str().as_encoded_bytes();
             output.write_all(&(name.len() as u64).to_le_bytes())?;
             output.write_all(name)?;

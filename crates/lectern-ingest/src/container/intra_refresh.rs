@@ -1,6 +1,6 @@
 //! Finds the pictures of an H.265 stream at which an intra refresh starts.
 //!
-//! H.265 marks them with a recovery point SEI message (section D.3.8), which is optional. x265
+//! H.265 marks them with a recovery point SEI message, which is optional. x265
 //! writes none, and only repeats its parameter sets there.
 
 use lectern_picture::h264::{has_recovery_point_message, split_nal_units};

@@ -137,9 +137,8 @@ pub(crate) fn build_input_arguments(
         Location::Camera(path) => (camera_options.as_str(), path.clone()),
         Location::Alsa(name) => ("-f alsa", name.clone()),
         Location::Pulse(name) => ("-f pulse -fragment_size 1920", name.clone()),
-        Location::X11(name) if name.contains('+') => ("-f x11grab -framerate 30", name.clone()),
         // ffmpeg notices that the server has exited only by its query of the pointer, which it otherwise
-        // omits at 16 bits. An area without an offset is the whole screen, and cannot follow the pointer.
+        // omits at 16 bits. The area is the whole screen, so it cannot follow the pointer.
         Location::X11(name) => (
             "-f x11grab -framerate 30 -follow_mouse centered",
             name.clone(),

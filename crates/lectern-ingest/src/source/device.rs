@@ -51,7 +51,7 @@ fn run_decoder(
     if let Some(display) = &mut display {
         display.measure_first_size(shared)?;
     }
-    let mut source = SourceMonitor::start(&shared.location)?;
+    let mut source = SourceMonitor::start(shared)?;
     let is_source_gone = Arc::new(AtomicBool::new(false));
     let thread_is_source_gone = is_source_gone.clone();
     let (mut frames, mut steps) = (FrameSequence::default(), StepFilter::default());

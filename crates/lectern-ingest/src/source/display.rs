@@ -1,4 +1,4 @@
-//! Notices that an X display has changed its size or exited. ffmpeg captures the area that it had at the start.
+//! Notices that an X display has changed its size. ffmpeg captures the area that it had at the start.
 
 use std::io::Read;
 use std::process::Stdio;
@@ -19,8 +19,8 @@ const MEASUREMENT_OPTIONS: &str = "-loglevel quiet -c copy -frames 1 -f framecrc
 pub(super) struct DisplayMonitor {
     process: Option<Process>,
     next_time: Option<LocalTime>,
-    /// The line of the first measurement that has the size, unless that failed.
-    first_size: Option<Option<String>>,
+    /// The line of the first measurement that has the size.
+    first_size: Option<String>,
 }
 
 impl DisplayMonitor {
@@ -54,10 +54,6 @@ impl DisplayMonitor {
         pipe.read_to_string(&mut output)?;
         (self.process, self.next_time) = (None, Some(now + MEASUREMENT_INTERVAL));
         let size = output.lines().find(|line| line.starts_with("#dimensions"));
-        Ok(self
-            .first_size
-            .get_or_insert(size.map(String::from))
-            .as_deref()
-            != size)
+        Ok(size.is_some_and(|size| self.first_size.get_or_insert(size.into()) != size))
     }
 }

@@ -2,8 +2,9 @@
 //! source, of which ffmpeg says nothing.
 
 use std::ffi::CString;
-use std::io::BufReader;
+use std::io::{self, BufReader};
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 use std::time::Duration;
 
 use pulseaudio::protocol::{
@@ -12,7 +13,10 @@ use pulseaudio::protocol::{
 };
 
 use crate::error::IngestError;
+use crate::ffmpeg::arguments::split_arguments;
+use crate::ffmpeg::process::Process;
 use crate::location::Location;
+use crate::shared::{POLL_INTERVAL, Shared};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -25,19 +29,20 @@ pub(super) struct SourceMonitor {
 }
 
 impl SourceMonitor {
-    /// Returns `None` unless `location` names a source of a server on this computer.
-    pub fn start(location: &Location) -> Result<Option<Self>, IngestError> {
-        let monitor = match location {
-            Location::Pulse(name) if name != "default" => Self::connect(name),
-            _ => None,
+    /// Returns `None` unless the location names a source of the server at the user's socket.
+    pub fn start(shared: &Shared) -> Result<Option<Self>, IngestError> {
+        let name = match &shared.location {
+            Location::Pulse(name) if name != "default" => name,
+            _ => return Ok(None),
         };
-        let Some(mut monitor) = monitor else {
+        let Some(mut monitor) = Self::connect(name) else {
             return Ok(None);
         };
-        let index = monitor.find_index();
-        monitor.index =
-            Some(index.ok_or_else(|| IngestError::MissingDevice(location.to_string()))?);
-        Ok(Some(monitor))
+        if monitor.find_index().is_none() && !is_listed_by_ffmpeg(shared, name)? {
+            return Err(IngestError::MissingDevice(shared.location.to_string()));
+        }
+        monitor.index = monitor.find_index();
+        Ok(monitor.index.map(|_| monitor))
     }
 
     /// Returns whether the source still exists, so that all sound until now came from it.
@@ -79,4 +84,19 @@ impl SourceMonitor {
         write_command_message(self.socket.get_mut(), 0, command, self.version)?;
         Ok(read_reply_message(&mut self.socket, self.version)?.1)
     }
+}
+
+/// Returns whether the server that ffmpeg selects has the source `name`. `PULSE_SERVER` and client.conf
+/// can select another server than the one at the user's socket.
+fn is_listed_by_ffmpeg(shared: &Shared, name: &str) -> Result<bool, IngestError> {
+    let arguments = Vec::from_iter(split_arguments("-loglevel quiet -sources pulse"));
+    let mut process = Process::spawn(&arguments, Stdio::null(), Vec::new())?;
+    while process.0.try_wait()?.is_none() {
+        if !shared.is_running() {
+            return Ok(false);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    let output = io::read_to_string(process.0.stdout.take().expect("the output is a pipe"))?;
+    Ok(output.contains(&format!(" {name} [")))
 }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use lectern_deck::{DeckSource, Priority, Renderer};
@@ -20,6 +20,8 @@ use crate::shared::Shared;
 
 /// A command whose files take longer to read fails, so that they do not go on air long after it.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// Images that take longer to copy into memory are read from their disk when their pages are prepared.
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Shared {
     /// Returns the result of `task`, unless `monitor` stalls first. A later error becomes a problem.
@@ -133,12 +135,12 @@ impl Shared {
         let describe_error = |error: &dyn std::error::Error| {
             anyhow!(spec.hide_upload_path(&error.to_string())).context(context.clone())
         };
-        let path = spec.path.clone();
+        let (path, deadline) = (spec.path.clone(), Instant::now() + COPY_TIMEOUT);
         let (fingerprint, source) = monitor
             .run_with_timeout(READ_TIMEOUT, move || {
                 (
                     read_fingerprint(&path),
-                    DeckSource::read(&path).and_then(DeckSource::copy_images),
+                    DeckSource::read(&path).and_then(|source| source.copy_images(deadline)),
                 )
             })
             .map_err(|error| describe_error(&error))?;
