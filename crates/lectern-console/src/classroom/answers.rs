@@ -67,6 +67,9 @@ pub(super) struct Ballots {
     votes: Vec<Vote>,
     /// The sum that was last sent as the station's answer.
     sent_counts: Vec<u32>,
+    /// The votes in other polls, from a late disk or a backup. Only the poll that is shown tells which are the newest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    other_polls: Vec<Ballots>,
 }
 
 impl BallotBox {
@@ -74,10 +77,18 @@ impl BallotBox {
     /// of the seminar has deleted votes.
     pub(super) fn follow_view(&self, view: &StateView) -> bool {
         let mut ballots = self.lock();
-        let has_missed_end = (ballots.seminar_id)
-            .is_some_and(|id| view.seminar.ended_id == Some(id) && !view.seminar.is_running(id));
-        let is_changed = (view.chair.is_ended || has_missed_end)
-            && !std::mem::take(&mut *ballots).votes.is_empty();
+        let mut other_polls = std::mem::take(&mut ballots.other_polls);
+        let other_count = other_polls.len();
+        other_polls.retain(|other| !other.has_seminar_ended(view));
+        let is_changed = ballots.has_seminar_ended(view)
+            && !std::mem::take(&mut *ballots).votes.is_empty()
+            || other_polls.len() < other_count;
+        let shown_id = view.poll.as_ref().map(|poll| poll.id);
+        if let Some(shown) = (other_polls.iter_mut()).find(|other| other.poll_id == shown_id) {
+            std::mem::swap(&mut *ballots, shown);
+            other_polls.retain(|other| other.poll_id.is_some());
+        }
+        ballots.other_polls = other_polls;
         (ballots.poll, ballots.shown_seminar_id) = (view.poll.clone(), view.seminar.id);
         if (view.poll.as_ref()).is_some_and(|poll| ballots.poll_id == Some(poll.id)) {
             ballots.seminar_id = view.seminar.id;
@@ -95,14 +106,15 @@ impl BallotBox {
     /// Adds the votes from before a restart, except those that have been replaced since.
     pub(super) fn restore_ballots(&self, mut stored: Ballots) {
         let mut ballots = self.lock();
-        ballots.poll_id = ballots.poll_id.or(stored.poll_id);
-        if ballots.poll_id == stored.poll_id {
-            let ids = HashSet::<_>::from_iter(ballots.votes.iter().map(|vote| vote.student.id));
-            stored.votes.retain(|vote| !ids.contains(&vote.student.id));
-            ballots.votes.extend(stored.votes);
-            ballots.seminar_id = ballots.seminar_id.or(stored.seminar_id);
-            if ballots.sent_counts.is_empty() {
-                ballots.sent_counts = stored.sent_counts;
+        let other_polls = std::mem::take(&mut stored.other_polls);
+        for stored in [stored].into_iter().chain(other_polls) {
+            let is_same_poll = |other: &Ballots| other.poll_id == stored.poll_id;
+            if let Some(index) = ballots.other_polls.iter().position(is_same_poll) {
+                ballots.other_polls[index].merge_votes(stored);
+            } else if ballots.poll_id.is_none() || is_same_poll(&ballots) {
+                ballots.merge_votes(stored);
+            } else if stored.poll_id.is_some() {
+                ballots.other_polls.push(stored);
             }
         }
     }
@@ -129,6 +141,7 @@ impl BallotBox {
         }
         if ballots.poll_id.replace(id) != Some(id) {
             (ballots.votes, ballots.sent_counts) = Default::default();
+            ballots.other_polls.clear();
             ballots.seminar_id = ballots.shown_seminar_id;
         }
         let votes = &mut ballots.votes;
@@ -214,6 +227,25 @@ impl BallotBox {
 }
 
 impl Ballots {
+    /// Returns whether `view` reports the end of the votes' seminar, also one that the station missed.
+    fn has_seminar_ended(&self, view: &StateView) -> bool {
+        view.chair.is_ended
+            || (self.seminar_id)
+                .is_some_and(|id| view.seminar.ended_id == Some(id) && !view.seminar.is_running(id))
+    }
+
+    /// Takes the poll of `stored`, and adds the votes of the students who have none.
+    fn merge_votes(&mut self, mut stored: Self) {
+        let ids = HashSet::<_>::from_iter(self.votes.iter().map(|vote| vote.student.id));
+        stored.votes.retain(|vote| !ids.contains(&vote.student.id));
+        self.votes.extend(stored.votes);
+        self.poll_id = stored.poll_id;
+        self.seminar_id = self.seminar_id.or(stored.seminar_id);
+        if self.sent_counts.is_empty() {
+            self.sent_counts = stored.sent_counts;
+        }
+    }
+
     /// Returns the votes in the poll that is shown.
     fn get_votes(&self) -> &[Vote] {
         match self.poll.as_ref().map(|poll| poll.id) == self.poll_id {
@@ -359,6 +391,41 @@ mod tests {
         let stored = serde_json::to_vec(&ballot_boxes[0].clone_ballots()).unwrap();
         ballot_boxes[1].restore_ballots(serde_json::from_slice(&stored).unwrap());
         assert_eq!(ballot_boxes[1].get_tally().unwrap().counts, [1, 2]);
+    }
+
+    #[test]
+    fn votes_of_two_disks_in_two_polls_are_kept_in_either_order_until_the_end() {
+        let restore_box = |contents: &[Vec<u8>]| {
+            let ballot_box = BallotBox::default();
+            for content in contents {
+                ballot_box.restore_ballots(serde_json::from_slice(content).unwrap());
+            }
+            ballot_box
+        };
+        let serialize_box =
+            |ballot_box: &BallotBox| serde_json::to_vec(&ballot_box.clone_ballots()).unwrap();
+        for ids in [[1, 2], [2, 1]] {
+            let contents = ids.map(|id| {
+                let ballot_box = BallotBox::default();
+                ballot_box.follow_view(&create_view(1, PollPhase::Open));
+                cast_vote(&ballot_box, 1, id - 1, 1);
+                ballot_box.lock().poll_id = Some(PollId(id as u64));
+                serialize_box(&ballot_box)
+            });
+            let merged_content = serialize_box(&restore_box(&contents));
+            let ballot_box = restore_box(&[merged_content.clone(), merged_content]);
+            for (id, expected_counts) in [(1, [1, 0]), (2, [0, 1])] {
+                ballot_box.follow_view(&create_view(id, PollPhase::Open));
+                assert_eq!(ballot_box.get_tally().unwrap().counts, expected_counts);
+            }
+            let mut view = StateView::default();
+            view.chair.is_ended = true;
+            assert!(ballot_box.follow_view(&view));
+            assert_eq!(
+                serialize_box(&ballot_box),
+                serialize_box(&BallotBox::default())
+            );
+        }
     }
 
     #[test]
