@@ -6,8 +6,8 @@
 
 **Cause.** A new process took every holder for one that had outlasted the end. So did the writer that rescues a backlog at the exit.
 
-**Fix.** The new process looks at the turn's newest files: one that names no seminar and that no end stopped is continued. The rescue takes over what the first writer knew.
+**Fix.** The new process looks at the turn's newest files: one that follows an end, names no seminar and that no end stopped is continued, if another file names the seminar that ended. The rescue takes over what the first writer knew.
 The first version changed only the list of those who outlasted the end, and failed: the report of the old end suspended every recording anyway. That report is now dropped.
-Under a presenter of 0.4.0 no file names a seminar, so a guest who outlasts an end that the recorder missed is recorded.
+The second version [recorded a guest who preceded the seminar](bug-early-guest-recorded-after-end.md). The bug remains if the recorder has no file of the seminar that ended.
 
 **Test.** `restart_continues_to_record_only_a_speaker_who_went_on_air_after_the_end` and `speaker_who_went_on_air_after_the_end_is_rescued`.

@@ -63,7 +63,7 @@ impl SeminarEndDetector {
 
     /// Notes who stays on air after the presenter's end, also if that preceded this process.
     ///
-    /// `was_recorded_after_end` tells whether an earlier process recorded a turn outside any seminar.
+    /// `was_recorded_after_end` tells whether an earlier process recorded a turn after that end.
     pub(crate) fn track_grants(
         &mut self,
         now: LocalTime,

@@ -10,7 +10,7 @@ use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, State
 use crate::directory::probe_directory;
 use crate::event::Change;
 use crate::queue::{Batch, Message, Payload, Queue};
-use crate::reader::was_recorded_outside_seminar;
+use crate::reader::was_recorded_after_end;
 use crate::recording::{FirstFile, MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::seminar_end::{MAX_END_REPORT_DELAY, SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
@@ -336,7 +336,7 @@ impl Writer {
                 );
                 self.end_detector
                     .track_grants(message.output_time, &views.0, &views.1, |grant| {
-                        was_recorded_outside_seminar(&self.directory, grant.nonce)
+                        was_recorded_after_end(&self.directory, grant.nonce, &views.1.seminar)
                     });
                 // A station that has just started learns of an earlier end after its first frames,
                 // and a presenter that has restarted repeats its end after its first frames.

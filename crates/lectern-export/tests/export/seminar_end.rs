@@ -164,6 +164,55 @@ fn restart_continues_to_record_only_a_speaker_who_went_on_air_after_the_end() {
     }
 }
 
+/// Returns whether a process records a guest of whom its predecessor has a file.
+///
+/// The predecessor learned of the end of the seminar `previous_id` before the guest began, and recorded it if
+/// `has_previous_file`. The process learns of the end of seminar 7.
+fn is_guest_recorded_after_restart(previous_id: Option<u32>, has_previous_file: bool) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let end_seminar = |script: &mut Script, time_ms, id| {
+        report_end(script, time_ms, true, true);
+        script.change_views(time_ms, |_, state| {
+            (state.seminar.id, state.presenter) = (Some(SeminarId(id)), Some(get_grant(0)))
+        });
+    };
+    let mut script = Script::default();
+    if let Some(id) = previous_id {
+        script.change_views(0, |_, state| state.seminar.id = Some(SeminarId(id)));
+        add_speech(&mut script, 0, 0, 8);
+        end_seminar(&mut script, if has_previous_file { 8000 } else { 200 }, id);
+    }
+    add_speech(&mut script, 1, 15_000, 10);
+    script.record_to(directory.path());
+    let count_files = || directory.path().read_dir().unwrap().count();
+    let file_count = count_files();
+    assert_eq!(file_count, 1 + usize::from(has_previous_file));
+
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 10);
+    add_speech(&mut script, 1, 0, 10);
+    end_seminar(&mut script, 200, 7);
+    script.record_to(directory.path());
+    count_files() > file_count
+}
+
+#[test]
+fn guest_who_preceded_a_seminar_that_the_recorder_missed_is_not_recorded_after_its_end() {
+    assert!(!is_guest_recorded_after_restart(None, false));
+    assert!(!is_guest_recorded_after_restart(Some(6), true));
+    assert!(is_guest_recorded_after_restart(Some(7), true));
+}
+
+/// The files are the same as if the guest had followed an earlier seminar, and outlasted this one.
+#[test]
+#[should_panic(expected = "the later speaker is not recorded")]
+fn known_issue_restart_stops_the_recording_of_a_speaker_who_followed_a_missed_seminar() {
+    assert!(
+        is_guest_recorded_after_restart(Some(7), false),
+        "the later speaker is not recorded"
+    );
+}
+
 #[test]
 fn presenter_who_repeats_its_end_under_a_new_grant_is_not_recorded() {
     let mut script = Script::default();

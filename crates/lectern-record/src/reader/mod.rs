@@ -18,7 +18,7 @@ pub(crate) use self::header::read_header;
 use self::sectors::SectorReader;
 pub(crate) use self::start_time::{
     find_clock_id, find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
-    list_unassigned_files, was_recorded_outside_seminar,
+    list_unassigned_files, was_recorded_after_end,
 };
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};

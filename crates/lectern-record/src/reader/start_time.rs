@@ -6,12 +6,11 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use lectern_types::SeminarId;
+use lectern_types::{SeminarId, SeminarStatus};
 
 use super::header::read_header;
 use super::{FileSummary, read_contents, read_summary};
 use crate::event::Change;
-use crate::seminar_end::MAX_END_REPORT_DELAY;
 
 /// The mean time from the last frame to the last write.
 const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -85,23 +84,34 @@ pub(crate) fn find_clock_id(directory: &Path, turn_id: u64) -> Option<u32> {
     })
 }
 
-/// Returns whether the recording of `turn_id` went on last while no seminar ran, and no end stopped it.
-pub(crate) fn was_recorded_outside_seminar(directory: &Path, turn_id: u64) -> bool {
+/// Returns whether the recording of `turn_id` went on last after the end of `seminar`.
+///
+/// A file does not say whose end it follows. That is another seminar's if no file names `seminar`.
+pub(crate) fn was_recorded_after_end(
+    directory: &Path,
+    turn_id: u64,
+    seminar: &SeminarStatus,
+) -> bool {
     let mut summaries = list_recent_files(directory)
         .filter(|(_, path)| read_end(path).is_some_and(|(_, id)| id == Some(turn_id)))
         .filter_map(|(_, path)| read_summary(&path).ok());
     let find_answer = |summary: FileSummary| {
-        // Files up to release 0.4.0 name no seminar, and a short one may precede the report of an end.
+        // Files up to release 0.4.0 name no seminar, and the file after a restart names no end.
         if summary.clock_id.is_none()
             || summary.seminar_end_time.is_some()
             || !summary.seminar_ids.is_empty()
         {
             return Some(false);
         }
-        let is_long = Duration::from_millis(summary.duration_ms) > MAX_END_REPORT_DELAY;
-        (is_long || summary.previous_seminar_end_time.is_some()).then_some(true)
+        summary.previous_seminar_end_time.map(|_| true)
+    };
+    let has_file = |id| {
+        let ids = Vec::from_iter(seminar.merged_ids.into_iter().flatten().chain([id]));
+        (list_recent_files(directory).filter_map(|(_, path)| read_summary(&path).ok()))
+            .any(|summary| summary.seminar_ids.iter().any(|id| ids.contains(id)))
     };
     summaries.find_map(find_answer).unwrap_or(false)
+        && (seminar.id.filter(|_| !seminar.is_id_assumed)).is_none_or(has_file)
 }
 
 /// Returns the end of the newest recording of the seminar `id`, if it starts over [`MAX_OVERLAP`] after `time`.
