@@ -59,6 +59,8 @@ pub(crate) struct Assembler {
     partial_frame: Option<PartialFrame>,
     frames: VecDeque<RtpFrame>,
     previous_rtp_timestamp: Option<u32>,
+    /// The timestamp of the newest frame that a silence ended before any marker.
+    timed_out_rtp_timestamp: Option<u32>,
     is_packet_missing: bool,
     is_frame_missing: bool,
     marker_reliability: Reliability,
@@ -86,6 +88,14 @@ impl Assembler {
         let follows_gap = mem::take(&mut self.is_packet_missing);
         self.find_frame_boundary(packet.rtp_timestamp, role, follows_gap);
         self.is_frame_missing |= follows_gap;
+        // The marker would have shown that the silence was not the end of the frame.
+        if packet.has_marker
+            && self.marker_reliability == Reliability::Unknown
+            && self.timed_out_rtp_timestamp == Some(packet.rtp_timestamp)
+        {
+            self.marker_reliability = Reliability::Reliable;
+            self.timed_out_rtp_timestamp = None;
+        }
         let partial = self
             .partial_frame
             .get_or_insert_with(|| PartialFrame::new(packet));
@@ -138,6 +148,8 @@ impl Assembler {
         if let Some(partial) = &mut self.partial_frame {
             partial.frame.is_end_assumed =
                 !partial.has_marker || self.marker_reliability == Reliability::Unreliable;
+            self.timed_out_rtp_timestamp =
+                (!partial.has_marker).then_some(partial.frame.rtp_timestamp);
         }
         self.finish_frame();
     }
@@ -158,7 +170,10 @@ impl Assembler {
         }
         if is_continuation
             && role == PacketRole::SliceContinuation
-            && partial.as_ref().is_none_or(|partial| partial.has_marker)
+            && partial.as_ref().map_or(
+                self.timed_out_rtp_timestamp != Some(rtp_timestamp),
+                |partial| partial.has_marker,
+            )
         {
             self.marker_reliability = Reliability::Unreliable;
         }
@@ -199,6 +214,10 @@ impl Assembler {
         };
         if partial.is_corrupt || partial.is_inside_fragment {
             self.is_frame_missing = true;
+            // These are the late slices of the previous frame, whose last slice is therefore unknown.
+            if self.timed_out_rtp_timestamp == Some(partial.frame.rtp_timestamp) {
+                self.last_slice_offset = None;
+            }
             return;
         }
         partial.frame.is_end_assumed &= partial.last_slice_offset != self.last_slice_offset;

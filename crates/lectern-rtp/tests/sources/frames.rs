@@ -87,6 +87,55 @@ fn known_issue_late_second_slice_after_frames_of_one_marked_slice() {
     );
 }
 
+/// Sends 2 frames/s of three slices, of which the last two follow 499 ms after the first.
+fn receive_late_slices(has_marker: bool) -> Reception {
+    let mut encoder = Encoder::new(1);
+    for index in 0..6 {
+        let nal_units = create_frame(index % 2 == 0, 3, index as u8 + 1);
+        for (unit_index, nal_unit) in nal_units.iter().enumerate() {
+            let remaining_count = nal_units.len() - 1 - unit_index;
+            let time_ms = 500 * index + if remaining_count < 2 { 499 } else { 0 };
+            encoder.send_packet(
+                time_ms,
+                45_000 * index,
+                has_marker && remaining_count == 0,
+                nal_unit,
+            );
+        }
+    }
+    Reception::run(MediaKind::Screen, [encoder])
+}
+
+#[test]
+fn frames_with_late_slices_and_correct_markers_are_whole_from_the_second_keyframe() {
+    let mut reception = receive_late_slices(true);
+    reception.remove_unchecked_frames();
+    reception.assert_frames(4, |index| create_frame(index % 2 == 0, 3, index as u8 + 3));
+}
+
+#[test]
+fn frame_without_its_late_slices_exempts_no_later_frame_from_the_decoder() {
+    let mut reception = receive_late_slices(false);
+    reception.remove_unchecked_frames();
+    assert_eq!(reception.list_tags(), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the keyframe was split at its parameter sets")]
+fn known_issue_parameter_sets_between_marked_slices_split_a_keyframe() {
+    let create = |_| {
+        let mut nal_units = create_frame(true, 2, 1);
+        nal_units.splice(3..3, [SPS.to_vec(), PPS.to_vec()]);
+        nal_units
+    };
+    let encoder = Encoder::new(1).send_frames(0..3, create, |index, _| index % 3 == 2);
+    let frames = Reception::run(MediaKind::Screen, [encoder]).frames;
+    assert!(
+        (frames.iter()).any(|frame| frame.data.ends_with(&create(0)[5])),
+        "the keyframe was split at its parameter sets"
+    );
+}
+
 #[test]
 fn header_options_rtcp_and_reserved_payloads_do_not_change_the_frames() {
     let create = |index| create_frame(index == 0, 2, 1);

@@ -105,6 +105,8 @@ pub struct Reception {
     pub frames: Vec<InputFrame>,
     /// The time from each frame's arrival to its release.
     pub delays_ms: Vec<u128>,
+    /// Whether each frame must be decoded before it is sent.
+    assumed_ends: Vec<bool>,
     pub last_arrival_time: LocalTime,
 }
 
@@ -119,6 +121,7 @@ impl Reception {
             selector: SourceSelector::new(kind),
             frames: Vec::new(),
             delays_ms: Vec::new(),
+            assumed_ends: Vec::new(),
             last_arrival_time: to_time(arrivals.last().unwrap().0),
         };
         for (time_ms, datagram) in arrivals {
@@ -142,8 +145,15 @@ impl Reception {
         while let Some(selected) = self.selector.poll_frame(now) {
             self.delays_ms
                 .push((now - selected.frame.capture_time).as_millis());
+            self.assumed_ends.push(selected.is_end_assumed);
             self.frames.push(selected.frame);
         }
+    }
+
+    /// Removes the frames that a decoder must check for missing slices.
+    pub fn remove_unchecked_frames(&mut self) {
+        let mut assumed_ends = self.assumed_ends.drain(..);
+        self.frames.retain(|_| assumed_ends.next() == Some(false));
     }
 
     pub fn get_fault(&self) -> Option<InputFault> {
