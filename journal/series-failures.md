@@ -33,3 +33,16 @@ A model reduced and read the failures of `lectern explore --series --seed 200000
 | 2006550 | A campus shut down a second after it had asked, and sent the question again after the 15 minutes. | `known_issue_unacknowledged_question_enters_the_next_seminar` |
 
 The causes of the open rows were read from the reduced events. Only 2001368 was also followed in the stations' logs.
+
+## A search with new seeds
+
+`lectern explore --series --seed 4000000 --count 20000` had 88 failures. A model reduced seven of the 27 that the checker does not label, and made no attempt at a fix. The 8 of `silent_receivers` pass on 9ec44530, before a campus removed an ended title, and the other 19 fail there too.
+
+| Seed | What the reduced scenario showed | Test |
+|---|---|---|
+| 4013354 | Two uplink fades and a downlink fade fell within 0.8 s, just before a lone requester's win. It reserved again, and won after 11.4 s. | `known_issue_lone_requester_waits_again_after_three_fades_at_its_win` |
+| 4007441 | A campus returned from a cut that spanned an end. It showed a question, its removal, the question again for 60 ms, and the removal. | `known_issue_removed_question_shows_again_as_an_outage_ends` |
+| 4015525 | A campus returned from a cut that spanned an end, as the presenter crashed. It showed the new seminar's reply for 0.1 s and then hid it, also as the next presenter. | `known_issue_successor_lacks_a_reply_that_it_heard_just_before_a_crash` |
+| 4014904 | A campus removed an ended title, as in 2009561. | `known_issue_checker_reports_the_removal_of_an_ended_title` |
+| 4007081 | A presenter whose clock had stepped two hours ahead got no question from a rebooted campus. | `known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is_ahead` has a like trigger. |
+| 4012564, 4015680 | Each reduced to a failure that the checker labels as a hidden seminar, so the original's cause is not confirmed. | None |

@@ -178,6 +178,10 @@ define_known_issues! {
     known_issue_slot_stays_free_while_a_storm_and_a_pause_delay_three_reservers: "floor_progress-8200803" => 10.0..10.1,
     known_issue_hands_with_the_longest_names_are_late_in_the_smallest_slot: "state_sync-longest-names" => 17.0..22.0,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
+    known_issue_lone_requester_waits_again_after_three_fades_at_its_win: "floor_progress-4013354" => 10.3..10.4,
+    known_issue_removed_question_shows_again_as_an_outage_ends: "poll_tally-4007441" => 343.7..343.8,
+    known_issue_successor_lacks_a_reply_that_it_heard_just_before_a_crash: "poll_tally-4015525" => 141.0..141.1,
+    known_issue_checker_reports_the_removal_of_an_ended_title: "silent_receivers-4014904" => 112.0..112.7,
 }
 
 /// The checker gives each replacement a new timer, so it reports nothing here.
