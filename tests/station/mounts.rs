@@ -9,7 +9,7 @@ use lectern_trace::scenario::Profile;
 use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
-use crate::support::{reserve_cores, wait_until};
+use crate::support::wait_until;
 
 const NAMESPACE_VARIABLE: &str = "LECTERN_TEST_MOUNT_NAMESPACE";
 const OPTIONS: &str = "--record srv/recordings --files-directory srv/files --state-directory state";
@@ -25,11 +25,12 @@ fn count_recordings(directory: &Path) -> usize {
 }
 
 /// Runs the calling test in a mount namespace, and returns `true`, unless it is in that namespace.
+///
+/// Only the child process reserves cores, because it would wait for those of its parent.
 pub fn rerun_in_mount_namespace() -> bool {
     if env::var_os(NAMESPACE_VARIABLE).is_some() {
         return false;
     }
-    let _cores = reserve_cores(1);
     let mut command = Command::new("unshare");
     command
         .args(["--map-root-user", "--mount"])
