@@ -245,6 +245,16 @@ fn send_unmarked_frames(input: SocketAddr, ssrc: u32, clip: &[Vec<u8>], lost_cou
     }
 }
 
+/// Repeats [`send_unmarked_frames`] with the next SSRC if the host stalled it, because 200 ms of silence end a frame.
+fn send_unmarked_burst(input: SocketAddr, first_ssrc: u32, clip: &[Vec<u8>], lost_count: usize) {
+    let mut ssrcs = first_ssrc..;
+    wait_until("the frames are sent without a stall", TIMEOUT, || {
+        let start_time = read_time();
+        send_unmarked_frames(input, ssrcs.next()?, clip, lost_count);
+        (read_time() - start_time < Duration::from_millis(150)).then_some(())
+    });
+}
+
 /// Checks that the last frame of the clip of `options` is withheld without its last slice, and sent with it.
 fn assert_last_frame_is_sent_only_whole(options: &str) {
     let mut network = TestNetwork::start(Profile::Clear, 1);
@@ -252,9 +262,9 @@ fn assert_last_frame_is_sent_only_whole(options: &str) {
     let (station, [.., screen]) = start_station(&mut network);
     let probe = network.start_probe(station.acquire_floor().slot, MediaKind::Screen);
     let list_frames = || probe.get_frames_since(Default::default());
-    send_unmarked_frames(screen, 1, &clip, 1);
+    send_unmarked_burst(screen, 1, &clip, 1);
     station.wait_for_log("packets are lost between the encoder and this station");
-    send_unmarked_frames(screen, 2, &clip, 0);
+    send_unmarked_burst(screen, 1000, &clip, 0);
     wait_until("the whole frame is output", TIMEOUT, || {
         (list_frames().into_iter()).find(|frame| frame.data == clip[clip.len() - 1])
     });
