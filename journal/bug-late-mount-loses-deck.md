@@ -29,5 +29,8 @@ That left three faults, of which a second model found the last two.
 A fourth model found three faults in those fixes. A console's repeated floor request counted as a choice, and deleted the late disk's deck, which now stays for the next start (`repeated_floor_request_does_not_delete_the_deck_of_a_late_disk`).
 The emptied directory kept its marker, so nothing was copied back when the disk was detached (`deck_follows_a_late_disk_and_its_detachment`). And a hidden copy overwrote the disk's newer page without a turn (`older_copy_under_the_mount_point_replaces_no_page_on_the_disk`).
 
+A fifth model deleted the disk's deck in two more ways. A share that reconnected counted as a choice too (`resumed_share_does_not_delete_the_deck_of_a_late_disk`), so that rule is gone: a late disk's newest deck is restored or set aside.
+If a user chooses other content, or closed that deck while its disk was detached, and no later deck is saved, it thus returns at the next start. And an older hidden deck was copied with the present time, so the next start preferred it. The copy of a deck that nobody has turned now keeps its time (`older_deck_that_went_on_air_before_the_mount_does_not_replace_that_of_the_disk`).
+
 A crash between the mount and the copy still leaves the deck under the mount point (`known_issue_crash_at_the_mount_of_the_state_disk_leaves_the_deck_hidden`). A shorter interval would only narrow that time.
 The next process sees the same disk as after a run without an upload, and needs root to look under the mount. The files are kept, and a start before the mount restores them.

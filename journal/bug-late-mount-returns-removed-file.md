@@ -11,4 +11,7 @@
 The same model showed that the originals which an unexpected mount leaves under the mount point were moved again by a later one, after their user had removed the copies. The copied records prevent that for received files.
 A recording has no such record, so its original gets an empty file `.NAME.copied` beside it.
 
+A further model showed that an unexpected mount copied the new record of an older file, but not the file. The disk then refused that file, and a later mount deleted the hidden one as removed.
+A record now stays with a file that is not copied (`record_is_not_copied_without_its_older_file`).
+
 **Test.** `removed_file_stays_removed_on_either_side_of_a_late_mount` and `recording_that_an_unexpected_mount_copied_is_not_moved_by_a_later_one`.

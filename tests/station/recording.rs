@@ -491,6 +491,31 @@ fn frames_of_a_disk_that_failed_before_the_exit_reach_it_at_the_next_start() {
 }
 
 #[test]
+fn rescued_recording_is_moved_from_a_state_disk_that_is_late() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let options = "--record recordings --state-directory state";
+    let mut recorder = network.start_station(1, options);
+    recorder.send_command("PUT", "/api/description", json!({"text": "stored"}));
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    let entries = network.get_path("state").read_dir().unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let directory = (paths.find(|path| path.is_dir()).unwrap()).join("rescued-recordings");
+    fs::create_dir(&directory).unwrap();
+    let file = fs::File::create(directory.join("a.mkv")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let [state, disk, mount_point] = ["state", "disk", "srv"].map(|name| network.get_path(name));
+    fs::rename(&state, disk).unwrap();
+    fs::create_dir(mount_point).unwrap();
+    std::os::unix::fs::symlink("srv", state).unwrap();
+
+    let recorder = network.start_station(1, options);
+    run_to_success(&mut network.create_command("ln -s disk link"));
+    fs::rename(network.get_path("link"), network.get_path("state")).unwrap();
+    recorder.wait_for_log("copied");
+    assert!(network.get_path("recordings/a.mkv").exists());
+}
+
+#[test]
 fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
     assert_backlog_outlasts_exit("state", false);
 }

@@ -15,8 +15,8 @@ use crate::seminar::{Seminar, SeminarFile};
 const MIN_OVERLAP: Duration = Duration::from_secs(2);
 /// Fewer common packets may be equal by chance.
 const MIN_COMMON_PACKET_COUNT: usize = 10;
-/// The fewest common packets of files that share under half of their sound, and no time by their clocks: 10 s.
-const MIN_PARTIAL_PACKET_COUNT: usize = 1000;
+/// The least common sound of files that share under half of their sound, and no time by their clocks.
+const MIN_PARTIAL_DURATION_MS: u64 = 10_000;
 
 /// The time in ms of each audio packet that a file has exactly once, by its hash.
 type PacketTimes = HashMap<u64, u64>;
@@ -73,7 +73,8 @@ fn compute_start_times(files: &[SeminarFile], packet_times: &[PacketTimes]) -> V
                         half_count
                     } else {
                         let overlap_count = count_overlapping_packets(times, own_times, offset_ms);
-                        half_count.min(MIN_PARTIAL_PACKET_COUNT.max(overlap_count * 95 / 100))
+                        let min_count = MIN_PARTIAL_DURATION_MS / compute_packet_interval_ms(times);
+                        half_count.min((min_count as usize).max(overlap_count * 95 / 100))
                     }
                 };
                 let offset = find_offset(times, own_times)
@@ -160,6 +161,16 @@ fn find_offset(reference_times_ms: &PacketTimes, times_ms: &PacketTimes) -> Opti
     (count >= MIN_COMMON_PACKET_COUNT).then(|| (offsets_ms[count / 2], count))
 }
 
+/// Returns the median time between two packets, within the 10 to 120 ms that Opus packets have in practice.
+fn compute_packet_interval_ms(times_ms: &PacketTimes) -> u64 {
+    let mut times_ms = Vec::from_iter(times_ms.values());
+    times_ms.sort_unstable();
+    let mut intervals_ms = Vec::from_iter(times_ms.windows(2).map(|pair| pair[1] - pair[0]));
+    intervals_ms.sort_unstable();
+    let median_ms = intervals_ms.get(intervals_ms.len() / 2).copied();
+    median_ms.unwrap_or_default().clamp(10, 120)
+}
+
 /// Returns how many packets two files can have in common if the second starts `offset_ms` after the reference.
 fn count_overlapping_packets(
     reference_times_ms: &PacketTimes,
@@ -231,5 +242,10 @@ mod tests {
             let expected = SystemTime::UNIX_EPOCH + Duration::from_secs(expected_start_s);
             assert_eq!(compute_start_times(&files, &packet_times)[1], expected);
         }
+        // These files have packets of 20 ms, and 14 s in common.
+        let packet_times = [0..3000, 2300..5300]
+            .map(|hashes| PacketTimes::from_iter(hashes.zip((0..).step_by(20))));
+        let expected = SystemTime::UNIX_EPOCH + Duration::from_secs(46);
+        assert_eq!(compute_start_times(&files, &packet_times)[1], expected);
     }
 }

@@ -5,7 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lectern_files::{FileStore, IncomingState, Spool, SpoolWriter, StoreView, was_removed_from};
+use lectern_files::{
+    FileStore, IncomingState, Spool, SpoolWriter, StoreView, copy_transfer_records,
+    was_removed_from,
+};
 use lectern_types::LocalTime;
 use lectern_wire::file::FileBody;
 use lectern_wire::media::{SMALL_SYMBOL_BYTES, SYMBOL_BYTES};
@@ -676,6 +679,20 @@ fn file_counts_as_removed_from_another_directory_only_while_it_is_unchanged() {
     assert!(was_removed());
     fs::write(hidden.get_path("a"), "annotated notes").unwrap();
     assert!(!was_removed());
+}
+
+#[test]
+fn record_is_not_copied_without_its_older_file() {
+    let (mut hidden, disk) = (Receiver::new(QUOTA_BYTES), TempDir::new().unwrap());
+    hidden.receive_file("older", b"notes", 1);
+    hidden.receive_file("newer", b"slides", 2);
+    let (file, epoch) = (File::open(hidden.get_path("older")), std::time::UNIX_EPOCH);
+    file.unwrap().set_modified(epoch).unwrap();
+    let min_time = epoch + Duration::from_secs(10);
+    copy_transfer_records(hidden.directory.path(), disk.path(), Some(min_time)).unwrap();
+    let records = disk.path().join(".lectern/transfers").read_dir().unwrap();
+    assert_eq!(records.count(), 1);
+    assert!(was_removed_from(hidden.directory.path(), "newer", disk.path()).unwrap());
 }
 
 #[test]

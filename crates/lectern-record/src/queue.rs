@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
-use crate::seminar_end::SeminarEndDetector;
 use crate::stream_context::StreamContext;
 use crate::wall_clock::WallClock;
 
@@ -111,7 +110,8 @@ impl Batch {
         let stored_count = self.messages.iter().take_while(is_stored).count();
         let excess_count = (self.messages.len()).saturating_sub(CAPACITY + OVERFLOW_CAPACITY);
         for message in self.messages.drain(..stored_count.max(excess_count)) {
-            self.context.handle_payload(&message.payload);
+            self.context
+                .handle_payload(message.output_time, &message.payload);
         }
     }
 }
@@ -187,10 +187,15 @@ impl Queue {
         (!messages.is_empty() || !is_closed).then_some(messages)
     }
 
-    /// Has [`Self::take_backlog`] return `wall_clock` and `end_detector` in its context.
-    pub(crate) fn set_writer_state(&self, wall_clock: WallClock, end_detector: SeminarEndDetector) {
+    /// Has [`Self::take_backlog`] return `wall_clock` in its context, and any `later_grants` so far.
+    pub(crate) fn set_writer_state(&self, wall_clock: WallClock, later_grants: &[GrantId]) {
         let context = &mut self.lock_last_batch().context;
-        (context.wall_clock, context.end_detector) = (wall_clock, end_detector);
+        context.wall_clock = wall_clock;
+        for grant in later_grants {
+            if !context.later_grants.contains(grant) {
+                context.later_grants.push(*grant);
+            }
+        }
     }
 
     /// Takes the waiting messages away from a writer that has stalled or failed, after those that it has not stored.

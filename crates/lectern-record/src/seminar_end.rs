@@ -32,15 +32,15 @@ pub(crate) struct SeminarEndDetector {
 }
 
 impl SeminarEndDetector {
-    /// Returns a detector that continues from the earlier `state`, whose ends have been handled.
-    pub(crate) fn rewind_to_state(self, state: &StateView) -> Self {
-        let end_count = state.seminar.end_count;
-        let is_same_end = state.seminar.is_over && end_count == self.end_count;
-        Self {
-            end_count,
-            pending_end: None,
-            ..if is_same_end { self } else { Self::default() }
-        }
+    /// Follows `views` that a writer has handled, with any end in them, and for which it found `later_grants`.
+    pub(crate) fn replay_views(
+        &mut self,
+        now: LocalTime,
+        (floor, state): &(FloorView, StateView),
+        later_grants: &[GrantId],
+    ) {
+        self.end_count = state.seminar.end_count;
+        self.track_grants(now, floor, state, |grant| later_grants.contains(&grant));
     }
 
     /// Handles the `state` at `now`. The presenter's last words are output `playout_delay` later.

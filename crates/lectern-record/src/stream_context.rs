@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lectern_types::{FloorView, MediaKind, OutputFrame, SlotState, StateView};
+use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, SlotState, StateView};
 
 use crate::queue::Payload;
 use crate::seminar_end::SeminarEndDetector;
@@ -19,18 +19,21 @@ pub(crate) struct StreamContext {
     pub frames: Vec<(Arc<str>, OutputFrame)>,
     /// The first writer's dates, which a step of the system clock has not changed.
     pub wall_clock: WallClock,
-    /// The first writer's knowledge of who stayed on air after the end of a seminar.
+    /// Who had stayed on air after the end of a seminar, as of `views`.
     pub end_detector: SeminarEndDetector,
+    /// The turns that the first writer has found an earlier process to have recorded after an end.
+    pub later_grants: Vec<GrantId>,
 }
 
 impl StreamContext {
-    pub(crate) fn handle_payload(&mut self, payload: &Payload) {
+    pub(crate) fn handle_payload(&mut self, output_time: LocalTime, payload: &Payload) {
         match payload {
             Payload::Views(views) => {
                 self.frames.retain(|(_, frame)| {
                     let slot_state = &views.0.slots[frame.grant.slot.index()];
                     matches!(slot_state, SlotState::Held(holder) if holder.grant == frame.grant)
                 });
+                (self.end_detector).replay_views(output_time, views, &self.later_grants);
                 self.views = Some(views.clone());
             }
             Payload::Frame {

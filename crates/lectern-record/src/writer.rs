@@ -89,7 +89,10 @@ impl Writer {
             for message in messages {
                 self.handle_message(message);
             }
-            queue.set_writer_state(self.wall_clock.clone(), self.end_detector.clone());
+            queue.set_writer_state(
+                self.wall_clock.clone(),
+                self.end_detector.get_later_grants(),
+            );
             self.advance_time(self.estimate_time());
             for index in 0..self.recordings.len() {
                 if self.recordings[index].write_time <= Instant::now() {
@@ -118,10 +121,7 @@ impl Writer {
         else {
             return;
         };
-        self.wall_clock = context.wall_clock;
-        if let Some(views) = &context.views {
-            self.end_detector = context.end_detector.rewind_to_state(&views.1);
-        }
+        (self.wall_clock, self.end_detector) = (context.wall_clock, context.end_detector);
         let frames = context.frames.into_iter();
         let frames = frames.map(|(speaker_name, frame)| Payload::Frame {
             speaker_name,
@@ -783,6 +783,43 @@ mod tests {
         Writer::new(rescue_directory.path().into(), SharedStatus::default())
             .process_backlog(queue.take_backlog());
         assert_eq!(rescue_directory.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn speaker_who_preceded_the_next_seminar_is_rescued_whole() {
+        let [root, rescue_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let directory = root.path().join("recordings");
+        std::fs::write(&directory, "not a directory").unwrap();
+        let (mut floor, mut state) = (FloorView::default(), StateView::default());
+        let presenter = GrantId {
+            slot: Slot::ALL[1],
+            nonce: 2,
+        };
+        let queue = Queue::default();
+        for index in 0..2000 {
+            if [0, 999, 1800].contains(&index) {
+                let grant = if index == 0 { presenter } else { GRANT };
+                let (name, is_over) = ("Namur".into(), index < 1800);
+                floor.slots[grant.slot.index()] = SlotState::Held(Holder { grant, name });
+                (state.seminar.is_over, state.chair.is_ended) = (is_over, is_over);
+                state.presenter = Some(if is_over { presenter } else { GRANT });
+                queue.push_message(Message {
+                    payload: Payload::Views((floor.clone(), state.clone()).into()),
+                    ..build_message(build_frame(index))
+                });
+            }
+            if index >= 1000 {
+                queue.push_message(build_message(build_frame(index)));
+            }
+        }
+        queue.close_queue();
+        Writer::new(directory, SharedStatus::default()).process_queue(&queue);
+        Writer::new(rescue_directory.path().into(), SharedStatus::default())
+            .process_backlog(queue.take_backlog());
+        let entry = rescue_directory.path().read_dir().unwrap().next().unwrap();
+        let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+        let frames = crate::read_contents(file).unwrap().frames;
+        assert_eq!(frames[MediaKind::Audio as usize].len(), 1000);
     }
 
     #[test]

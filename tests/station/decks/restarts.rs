@@ -140,6 +140,46 @@ fn repeated_floor_request_does_not_delete_the_deck_of_a_late_disk() {
 }
 
 #[test]
+fn resumed_share_does_not_delete_the_deck_of_a_late_disk() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    save_deck(&mut network);
+    fs::rename(network.get_path("state"), network.get_path("disk")).unwrap();
+    fs::create_dir(network.get_path("mount-point")).unwrap();
+    select_state_disk(&network, "mount-point");
+    let mut station = DeckStation::start(&mut network, 0, "");
+    let _capture = station.open_capture("screen?capture_id=laptop&is_resumed=true");
+    wait_until("the screen is captured", TIMEOUT, || {
+        let text = station.client.get_text("/api/state").ok()?;
+        text.contains(r#""captured_media":["screen"]"#)
+            .then_some(())
+    });
+    select_state_disk(&network, "disk");
+    // Nothing shows that the station has looked at the disk, which it does every second.
+    std::thread::sleep(Duration::from_secs(3));
+    let status = station.station.process.terminate(TIMEOUT);
+    assert!(status.unwrap().success());
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
+}
+
+#[test]
+fn older_deck_that_went_on_air_before_the_mount_does_not_replace_that_of_the_disk() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.upload_deck(&create_blank_deck(1)).0, 200);
+    station.kill_at_page(&network, 1);
+    fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+    save_deck(&mut network);
+    fs::rename(network.get_path("state"), network.get_path("disk")).unwrap();
+    select_state_disk(&network, "hidden");
+    let station = DeckStation::start(&mut network, 0, "");
+    station.acquire_floor();
+    station.wait_for_page(1);
+    select_state_disk(&network, "disk");
+    station.kill_at_page(&network, 1);
+    assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
+}
+
+#[test]
 fn deck_follows_a_late_disk_and_its_detachment() {
     if rerun_in_mount_namespace() {
         return;

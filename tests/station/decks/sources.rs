@@ -12,7 +12,7 @@ use super::*;
 use crate::network::run_to_success;
 
 impl DeckStation {
-    fn open_capture(&self, kind: &str) -> WebSocket<TcpStream> {
+    pub(super) fn open_capture(&self, kind: &str) -> WebSocket<TcpStream> {
         let stream = TcpStream::connect(self.console).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         let url = format!("ws://{}/api/capture/{kind}", self.console);

@@ -30,7 +30,7 @@ impl Shared {
         self.run_until_stalled(self.state_directory.get_monitor(), |shared| {
             let state = shared.state_directory.clone();
             let directory_id = read_directory_id(&state);
-            shared.restore_newest_deck();
+            shared.restore_newest_deck(false);
             let shared = Arc::downgrade(shared);
             Ok(spawn_disk_thread(move || {
                 watch_state_directory(&shared, &state, directory_id)
@@ -66,11 +66,11 @@ impl Shared {
             .clone()
     }
 
-    fn restore_newest_deck(self: &Arc<Self>) {
+    fn restore_newest_deck(self: &Arc<Self>, is_disk_late: bool) {
         let (state, open_directory) = (&self.state_directory, self.find_deck_directory());
         let find_deck = || find_saved_deck(state, open_directory.as_deref());
         if let Some(saved) = state.get_monitor().run_operation(find_deck)
-            && let Err(error) = self.restore_saved_deck(saved)
+            && let Err(error) = self.restore_saved_deck(saved, is_disk_late)
         {
             self.report_screen_result(Err(
                 error.context("cannot restore the deck from before the restart")
@@ -79,8 +79,12 @@ impl Shared {
     }
 
     /// Changes nothing if a user has chosen the screen's content, or sent it, since the start,
-    /// or if a newer deck has been restored from another disk.
-    fn restore_saved_deck(self: &Arc<Self>, (directory, position): SavedDeck) -> Result<()> {
+    /// or if a newer deck has been restored from another disk. With `is_disk_late`, the deck is never discarded.
+    fn restore_saved_deck(
+        self: &Arc<Self>,
+        (directory, position): SavedDeck,
+        is_disk_late: bool,
+    ) -> Result<()> {
         let directory = Arc::new(directory);
         let (mut upload, mut result) = (None, Ok(()));
         if position.is_uploaded {
@@ -88,19 +92,27 @@ impl Shared {
                 self.create_upload_spec(directory.clone(), position.path.clone(), position.name);
             result = (self.load_deck(spec, position.page_index)).map(|deck| upload = Some(deck));
         }
+        // A later choice may be about a deck from under the mount point, so it discards none of a late disk.
+        let leave_unrestored = || {
+            if !is_disk_late {
+                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
+            }
+        };
         self.access_driver(|driver| {
             let is_newer = |deck: &OpenDeck| {
                 (deck.spec.directory.as_ref())
                     .is_some_and(|own| !own.is_older(deck.page_index, &directory))
             };
-            if driver.inputs.by_kind[MediaKind::Screen as usize].is_captured
-                || self.decks.get_applied_selection() != Selection::default()
-                || driver.inputs.deck.as_ref().is_some_and(is_newer)
-            {
+            let has_selection = self.decks.get_applied_selection() != Selection::default();
+            if has_selection && !is_disk_late {
                 directory.discard();
-            } else if driver.is_screen_requested() {
-                // A console repeats its request after a restart, which is no choice against this deck.
-                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
+            } else if has_selection
+                || driver.inputs.deck.as_ref().is_some_and(is_newer)
+                || driver.inputs.by_kind[MediaKind::Screen as usize].is_captured
+                || driver.is_screen_requested()
+            {
+                // A console repeats its capture and its request after a restart, which is no choice against this deck.
+                leave_unrestored();
             } else if upload.is_some() {
                 driver.inputs.covered_page = position.covered_page.clone();
                 upload = driver.replace_deck(upload.take());
@@ -114,7 +126,7 @@ impl Shared {
                 let page_index = position.page_index.min(deck.pages.len() - 1);
                 driver.select_page(self.clock.read_time(), page_index);
             } else {
-                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
+                leave_unrestored();
             }
             if let Some(deck) = &mut driver.inputs.deck
                 && (deck.spec.directory.as_ref()).is_some_and(|own| Arc::ptr_eq(own, &directory))
@@ -154,7 +166,7 @@ fn watch_state_directory(
             if shared.lock_driver().is_stopped {
                 return;
             }
-            shared.restore_newest_deck();
+            shared.restore_newest_deck(true);
             shared.start_saving_missing_deck();
         }
     }

@@ -140,6 +140,8 @@ pub(crate) struct DeckDirectory {
     is_kept: AtomicBool,
     /// The time on the boot clock and the page index of the position that an earlier process saved.
     restored_position: Option<(i64, usize)>,
+    /// Whether another page than the restored one has been saved.
+    is_turned: AtomicBool,
 }
 
 struct Storage {
@@ -164,6 +166,7 @@ impl DeckDirectory {
         Self {
             is_kept: lock.is_some().into(),
             restored_position: None,
+            is_turned: false.into(),
             storage: Arc::new(Storage {
                 path,
                 lock: lock.map(HeldDirectory::new).into(),
@@ -208,7 +211,11 @@ impl DeckDirectory {
     pub(super) fn save_position(&self, position: SavedPosition, snapshot: Option<PdfSnapshot>) {
         self.is_kept.store(true, Ordering::Relaxed);
         let storage = self.storage.clone();
-        (self.writer).submit_write(move || storage.write_position(&position, snapshot.as_ref()));
+        let restored = (self.restored_position).filter(|&(_, index)| index == position.page_index);
+        let was_turned = (self.is_turned).fetch_or(restored.is_none(), Ordering::Relaxed);
+        let turn_time = restored.filter(|_| !was_turned).map(|(time, _)| time);
+        (self.writer)
+            .submit_write(move || storage.write_position(&position, snapshot.as_ref(), turn_time));
     }
 
     /// Makes a restart ignore the directory, and has it removed when its last user drops it.
@@ -299,10 +306,13 @@ impl Storage {
     }
 
     /// Uploaded files are synchronized before the first position, which makes a restart use them.
+    ///
+    /// A copy on another disk keeps `turn_time`, which is on the boot clock, so that it replaces no newer deck there.
     fn write_position(
         &self,
         position: &SavedPosition,
         snapshot: Option<&PdfSnapshot>,
+        turn_time: Option<i64>,
     ) -> io::Result<()> {
         if position.is_uploaded {
             self.copy_missing_upload(&position.path, snapshot)?;
@@ -310,17 +320,24 @@ impl Storage {
         self.create_directory()?;
         let path = self.path.join(POSITION_FILE_NAME);
         let upload_path = self.path.join(UPLOAD_DIRECTORY_NAME);
-        if !path.try_exists()? && upload_path.try_exists()? {
+        let is_first_write = !path.try_exists()?;
+        if is_first_write && upload_path.try_exists()? {
             for entry in upload_path.read_dir()? {
                 File::open(entry?.path())?.sync_data()?;
             }
             File::open(upload_path)?.sync_all()?;
         }
+        let (now, turn_time) = (read_boot_clock(), turn_time.filter(|_| is_first_write));
         let file = PositionFile {
             position,
-            boot_time: BOOT_ID.map(|boot_id| (boot_id, read_boot_clock())),
+            boot_time: BOOT_ID.map(|boot_id| (boot_id, turn_time.unwrap_or(now))),
         };
         write_atomically(&path, &serde_json::to_vec(&file)?)?;
+        if let Some(time) = turn_time {
+            let age = Duration::from_micros((now - time).max(0) as u64);
+            // This dates the deck after a reboot. A file system may refuse to set a time.
+            _ = File::open(&self.path)?.set_modified(SystemTime::now() - age);
+        }
         remove_hidden_deck(lock_mutex(&self.hidden_directory).take().as_ref());
         Ok(())
     }

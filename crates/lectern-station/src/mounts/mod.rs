@@ -71,7 +71,7 @@ pub(crate) fn start_watching(
     options: &StationOptions,
 ) -> io::Result<MountWatcher> {
     if let Some(path) = &options.record {
-        start_moving_recordings(shared.state_directory.clone(), std::path::absolute(path)?)?;
+        start_moving_recordings(shared, std::path::absolute(path)?)?;
     }
     let mut directories = Vec::new();
     for (kind, path) in [

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use ring::digest::{SHA256, digest};
 
 use super::hidden_files::HiddenFiles;
 use crate::ProblemKind;
-use crate::disk::{StateDirectory, create_private_directory, spawn_disk_thread};
+use crate::disk::{StateDirectory, create_private_directory, get_file_id, spawn_disk_thread};
+use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "rescued-recordings";
 /// A tmpfs, which outlasts the process but not a reboot.
@@ -89,7 +91,7 @@ fn check_private_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Starts threads that move what an earlier process has rescued to `target`, until that succeeds.
-pub(super) fn start_moving_recordings(state: StateDirectory, target: PathBuf) -> io::Result<()> {
+pub(super) fn start_moving_recordings(shared: &Arc<Shared>, target: PathBuf) -> io::Result<()> {
     let memory_path = build_memory_path(&target);
     if check_private_directory(&memory_path).is_ok() {
         let find_source = move || {
@@ -99,7 +101,8 @@ pub(super) fn start_moving_recordings(state: StateDirectory, target: PathBuf) ->
         };
         start_move(find_source, target.clone())?;
     }
-    start_move(move || find_directory(&state), target)
+    let shared = Arc::downgrade(shared);
+    start_move(move || find_directory(&shared), target)
 }
 
 fn start_move(
@@ -121,16 +124,23 @@ fn start_move(
     })
 }
 
-/// Waits while the state directory fails, or an exiting predecessor has it locked.
-fn find_directory(state: &StateDirectory) -> Option<PathBuf> {
+/// Waits until a state disk has rescued recordings, or the station stops. The disk may be late, failing or locked.
+///
+/// It looks at each directory once, because what appears there later is the rescue of this process.
+fn find_directory(shared: &Weak<Shared>) -> Option<PathBuf> {
+    let mut last_id = None;
     loop {
-        match state.lock_station_directory(false) {
-            Ok(path) => return Some(path.join(DIRECTORY_NAME)).filter(|path| path.exists()),
-            Err(error) if error.kind() == ErrorKind::NotFound && !state.is_waiting_for_lock() => {
-                return None;
-            }
-            Err(_) => thread::sleep(RETRY_INTERVAL),
+        let state = shared.upgrade()?.state_directory.clone();
+        if let Ok(path) = state.lock_station_directory(false)
+            && let Ok(id) = path.metadata().map(get_file_id)
+            && let Ok(has_recordings) = path.join(DIRECTORY_NAME).try_exists()
+            && last_id.replace(id) != Some(id)
+            && has_recordings
+        {
+            return Some(path.join(DIRECTORY_NAME));
         }
+        drop(state);
+        thread::sleep(RETRY_INTERVAL);
     }
 }
 
