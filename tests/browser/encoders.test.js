@@ -110,6 +110,8 @@ describe("outside encoders", () => {
       );
       context.diagnostic(`${clickTimes.length} clicks; the picture follows the sound by ${offsets.join(", ")} ms`);
       for (const time of clickTimes) {
+        const nearCount = clickTimes.filter((other) => Math.abs(other - time) < 500).length;
+        await assertNoExcess(10 * nearCount, `${nearCount} clicks near ${time}`, time, time + 500);
         // Only a stall before a click can have caused it.
         const recentCount = clickTimes.filter((other) => other <= time && time - other < 500).length;
         await assertNoExcess(10 * recentCount, `${recentCount} clicks up to ${time}`, time, time);
