@@ -26,6 +26,18 @@ That includes an end by a presenter whose whole turn the station missed. Such a 
 
 **Test.** "a guest's page repeats after a restart only a request from after the end" in `tests/browser/seminar-end.test.js`, and "stays off air after a restart if another campus has ended the seminar and given up the role" in `tests/browser/sources.test.js`.
 
+## A request from after the end survived only one restart
+
+**Found by** a model that tested the fix above in Chromium. It was a regression of that fix.
+
+**How it showed.** A guest requested the floor after End seminar. Its station restarted without a downlink for 2 s, and the page returned on air. After a second restart it stayed off air.
+
+**Cause.** A restarted station shows no end until it has the presenter's summary. The page took that state for a running seminar, and the old end for a new one.
+
+**Fix.** A request that follows an end counts as part of a running seminar only once the station has a presenter's summary without an end, or requests the role itself.
+
+**Test.** "a guest's page repeats after a restart only a request from after the end" in `tests/browser/seminar-end.test.js`.
+
 ## Still open: an end that nobody announces any more
 
 | One run | The other |

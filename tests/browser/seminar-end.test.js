@@ -80,8 +80,14 @@ test("a guest's page repeats after a restart only a request from after the end",
 
   await clickButton(page, "Go on air again");
   await waitForSavedRequest(true);
+  // The next process shows no end until its downlink returns.
+  await guest.station.stop();
+  network.injectFault("cut", guest.station, 3, "down");
+  await guest.station.start();
+  await waitForSavedRequest(true);
   await guest.station.restart();
   await guest.waitForMedia("audio");
+  await waitForSavedRequest(true);
   await lecturer.station.sendRequest("DELETE", "seminar/end");
   await waitForSavedRequest(false);
 

@@ -221,6 +221,22 @@ describe("the choice of sources", () => {
     await waitForSources("audio,screen");
   });
 
+  it("keeps a clip silent after a restart although the station never received Mute now", async () => {
+    await viewer.takePresenterRole();
+    const page = await lecturer.openConsole(SMALL_WINDOW);
+    await waitForText(page, "#stage-speaker", "Mons");
+    await page.locator("#clip-file").setInputFiles(clipPath);
+    await waitForSources("audio,screen");
+    await page.route("**/api/floor", (route) => route.abort());
+    const slot = Number.parseInt((await lecturer.getOwnStatus()).grant);
+    await viewer.station.sendRequest("PUT", `slots/${slot}/request`, { action: "mute" });
+    await Promise.all([page.waitForEvent("requestfailed"), clickButton(page, "Mute now")]);
+    await lecturer.station.restart("SIGTERM");
+    await lecturer.waitForMedia("screen");
+    assert.ok((await lecturer.getOwnStatus()).screen_sound_muted);
+    assert.ok(page.errors.splice(0).every((message) => /not responding/.test(message)));
+  });
+
   it("refuses a source that is started while the station is down, and brings the slides back", async () => {
     const page = await presentSlides();
     await lecturer.station.stop();

@@ -159,7 +159,7 @@ describe("the captures of a laptop", () => {
       await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
       const restoreConnections = await disconnectLaptop();
       await campus.station.sendRequest("PATCH", "floor", { add: ["audio"] });
-      await campus.station.sendRequest("PATCH", "floor", { remove: ["audio"] });
+      await campus.station.sendRequest("PATCH", "floor", { remove: ["audio"], mute_screen_sound: true });
       await campus.station.sendRequest("DELETE", "floor");
       if (isRestarted) await campus.station.restart("SIGTERM");
       restoreConnections();
@@ -167,6 +167,7 @@ describe("the captures of a laptop", () => {
       await clickButton(laptop, "Go on air again");
       await campus.waitForState(({ own }) => own.requested_media);
       assert.deepEqual((await campus.getOwnStatus()).requested_media, []);
+      assert.ok((await campus.getOwnStatus()).screen_sound_muted);
       assert.equal(await laptop.locator("#microphone").getAttribute("aria-pressed"), "false");
     });
   }
@@ -196,7 +197,10 @@ describe("the captures of a laptop", () => {
     await waitForCaptures("audio,screen");
     await waitForInputToSettle();
     const isSourceChange = (response) => response.request().method() === "PATCH";
-    await Promise.all([laptop.waitForResponse(isSourceChange), relay.closeSockets("/api/capture/screen")]);
+    const restoreCapture = relay.closeSockets("/api/capture/screen");
+    await campus.waitForMedia("audio");
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request")).media.length === 1);
+    await Promise.all([laptop.waitForResponse(isSourceChange), restoreCapture()]);
     await campus.waitForMedia("audio,screen");
     await clickButton(laptop, "Share");
     await campus.waitForMedia("audio");
@@ -230,7 +234,11 @@ describe("the captures of a laptop", () => {
       const isCommand = (request) => request.url().endsWith("/api/floor");
       await Promise.all([laptop.waitForEvent("requestfailed", isCommand), clickButton(laptop, name)]);
       await choose?.();
-      await Promise.all([laptop.waitForResponse("**/api/state"), restoreConnections()]);
+      // The next click must follow a state that includes this choice.
+      const firstState = laptop
+        .waitForEvent("websocket", (socket) => socket.url().includes("/api/events"))
+        .then((socket) => socket.waitForEvent("framereceived"));
+      await Promise.all([firstState, laptop.waitForResponse("**/api/state"), restoreConnections()]);
       if (choose) await waitForInputToSettle();
       await campus.waitForMedia(expected);
     }

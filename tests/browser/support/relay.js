@@ -35,9 +35,11 @@ export async function startRelay(url, uplinkDelayMs = 0) {
       for (const { client } of connections.splice(0)) client.destroy();
       return () => (isDown = false);
     },
-    /** Ends only the connections whose path starts with `prefix`. */
+    /** Like `dropConnections`, but only for the connections whose path starts with `prefix`. */
     closeSockets(prefix) {
-      for (const { path, client } of connections) if (path.startsWith(prefix)) client.destroy();
+      onRequest = (path, client) => path.startsWith(prefix) && client.destroy();
+      for (const { path, client } of connections) onRequest(path, client);
+      return () => (onRequest = () => {});
     },
     /** Resolves when the station answers the next connection whose path starts with `prefix`, and discards that answer. */
     discardAnswer(prefix) {

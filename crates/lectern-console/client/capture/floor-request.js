@@ -123,7 +123,8 @@ export class FloorRequest {
       ...saved.media.filter((kind) => kind === "audio" && !saved.foreign.includes(kind)),
     ];
     const isPresenter = saved.isPresenter && !saved.isSeminarEnded;
-    await this.#repeatRequest({ ...saved, captured, isPresenter, precedesEnd: false, time: Date.now() });
+    const precedesEnd = !this.#session.state.seminar_ended;
+    await this.#repeatRequest({ ...saved, captured, isPresenter, precedesEnd, time: Date.now() });
   }
 
   /** Closes the captures last, so that other tabs do not take their withdrawal for a mute. */
@@ -269,7 +270,7 @@ export class FloorRequest {
           !sources.capturedKinds.includes(kind) && (capturedMedia.includes(kind) || !requestedMedia?.includes(kind));
         if (!isCancelled()) await Promise.all(listMedia().filter(mayBeCaptured).map(endOtherCapture));
         // Another computer may make the request at the same time.
-        const body = { add: listMedia(), mute_screen_sound: saved.isScreenSoundMuted };
+        const body = { add: listMedia(), mute_screen_sound: saved.isScreenSoundMuted || isScreenSoundMuted() };
         if (!isCancelled()) await sources.sendSources("POST", body);
       });
       if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");

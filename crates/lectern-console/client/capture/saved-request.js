@@ -1,7 +1,7 @@
 /** @file What a tab remembers of its floor request, so that it can repeat it after a reload or a restart. */
 
 import { CLIENT_ID } from "../api.js";
-import { getSelection, saveSelection } from "./selection.js";
+import { followScreenSoundMute, getSelection, saveSelection } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
 
 /** Holds a `SavedRequest` while this tab has a floor request. */
@@ -45,7 +45,11 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  */
 export function describeRequest({ state, updateWallTime }, sources, previousRequest) {
   const { own, focus } = state;
-  const precedesEnd = !state.seminar_ended || Boolean(previousRequest?.precedesEnd);
+  // A restarted station shows an earlier end only once it has the presenter's summary, which also lists `sources`.
+  const isPresenterKnown =
+    own.presenter !== "idle" || state.slots.some((slot) => slot.grant === state.presenter_grant && slot.sources);
+  const isSeminarRunning = !state.seminar_ended && (previousRequest?.precedesEnd !== false || isPresenterKnown);
+  const precedesEnd = isSeminarRunning || Boolean(previousRequest?.precedesEnd);
   const hasFocus = focus.areas.length > 0 && focus.grant === own.grant && focus.scene === own.screen?.scene;
   const isOwnScreenSent =
     own.requested_media?.includes("screen") && !own.captured_media.includes("screen") && !state.deck?.is_uploaded;
@@ -79,6 +83,7 @@ export function applyMissedMutes({ choiceRevision }, { own }) {
   for (const [index, kind] of MEDIA_KINDS.entries()) {
     if (own.choices.removal_revisions[index] > choiceRevision) saveSelection(kind, "off");
   }
+  if (own.choices.screen_sound_muted && own.choices.revision > choiceRevision) followScreenSoundMute(true);
 }
 
 /**

@@ -29,7 +29,7 @@ const SCREEN_SOUND_KEY = "source.screen_sound_muted";
 export const isScreenSoundMuted = () =>
   getSelection("audio") === "off" && localStorage.getItem(SCREEN_SOUND_KEY) === "true";
 
-/** @param {boolean} isMutedOnAir Whether the station mutes the screen's sound. Only the microphone ends the mute. */
+/** @param {boolean} isMutedOnAir Whether the station mutes the screen's sound, or is told to. Only the microphone ends the mute. */
 export function followScreenSoundMute(isMutedOnAir) {
   localStorage.setItem(SCREEN_SOUND_KEY, String(isMutedOnAir || isScreenSoundMuted()));
 }

@@ -263,6 +263,7 @@ export class Sources {
    */
   disable(kind, mutesScreenSound = false) {
     saveSelection(kind, "off");
+    if (mutesScreenSound) followScreenSoundMute(true);
     return this.#stopSource(kind, mutesScreenSound);
   }
 

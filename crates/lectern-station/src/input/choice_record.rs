@@ -18,7 +18,7 @@ pub struct SourceChoices {
     pub media: Option<MediaSet>,
     /// The media whose chosen source is a client's capture.
     pub captured_media: MediaSet,
-    /// Whether the screen's sound is muted.
+    /// Whether the screen's sound is muted, or was at the release.
     pub screen_sound_muted: bool,
     /// The revision of the newest release, or 0.
     #[serde(default)]
@@ -80,6 +80,8 @@ impl ChoiceRecord {
 
     pub fn choose_request(&mut self, media: Option<MediaSet>, is_screen_sound_muted: bool) {
         let choices = &mut self.choices;
+        let is_screen_sound_muted =
+            is_screen_sound_muted || media.is_none() && choices.screen_sound_muted;
         if (choices.media, choices.screen_sound_muted) != (media, is_screen_sound_muted) {
             (choices.media, choices.screen_sound_muted) = (media, is_screen_sound_muted);
             let revision = choices.advance_revision();
