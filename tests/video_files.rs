@@ -8,7 +8,7 @@ use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::{CodecChoice, Scenario};
-use support::run::ScenarioRun;
+use support::run::{ScenarioRun, fit_to_host};
 use tempfile::TempDir;
 
 /// Returns a scenario in which station 0 plays a film of 20 pictures a second as its camera, and the
@@ -86,7 +86,7 @@ fn runner_uploads_files_until_other_content_replaces_them() {
 #[test]
 fn outside_encoder_takes_files() {
     let (scenario, _directory) = create_scenario("input = 'mpegts'");
-    let run = ScenarioRun::assert_passes(&scenario);
+    let run = ScenarioRun::assert_passes(&fit_to_host(scenario));
     let report = Report::load(&run.get_output_directory()).unwrap();
     assert!(
         report.distributions["screen_delay"].sample_count > 40,
