@@ -8,7 +8,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use lectern_trace::{BusRecord, DeliveryOutcome, LogSource};
+use lectern_trace::scenario::{ChannelSettings, Profile, RainOutages};
+use lectern_trace::{BusRecord, DeliveryOutcome, ImpairmentKind, LogSource};
 use support::{PortAllocator, create_command, wait_until};
 use tempfile::TempDir;
 
@@ -138,6 +139,35 @@ fn bus_repeats_datagrams_executes_commands_and_completes_its_log() {
 }
 
 #[test]
+fn bus_applies_the_outages_of_a_monsoon_storm() {
+    let station = StationSockets::bind();
+    let settings = ChannelSettings {
+        is_back_to_back: true,
+        ..Profile::Monsoon.into()
+    };
+    let find_first_outage = |seed| RainOutages::new(&settings, seed, 1).next().unwrap();
+    let seed = (1..)
+        .find(|&seed| find_first_outage(seed).start.is_zero())
+        .unwrap();
+    let arguments = format!(
+        "--uplink 127.0.0.1:0 --downlink {} --profile monsoon --channel is_back_to_back=true --seed {seed} --trace-file bus.trace",
+        station.address
+    );
+    let mut bus = Session::start("bus", &arguments);
+    let log = LogSource::File(bus.directory.path().join("bus.trace"));
+    bus.get_uplink_address();
+    let expected_length = find_first_outage(seed).duration.as_micros() as i64;
+    for kind in [ImpairmentKind::DownlinkFade, ImpairmentKind::UplinkFade] {
+        wait_until("the outage", TIMEOUT, || {
+            log.read_records().unwrap().flatten().find(|record| {
+                matches!(record, BusRecord::Impairment(fade) if (fade.kind, fade.end - fade.start) == (kind, expected_length))
+            })
+        });
+    }
+    bus.assert_clean_exit();
+}
+
+#[test]
 fn relays_exchange_datagrams_through_the_hub() {
     let mut hub = Session::start(
         "bus",
@@ -171,6 +201,7 @@ fn bad_input_exits_with_status_2_and_names_the_cause() {
             "--channel loss_percent=101",
         ),
         ("bus", "--channel delay_ms", "KEY=VALUE"),
+        ("bus", "--channel power_uptime_s=60", "lectern run"),
         (
             "bus",
             "--downlink 127.0.0.1:65535 --station-count 2",

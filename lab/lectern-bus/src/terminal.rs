@@ -4,10 +4,10 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lectern_trace::UPLINK_RATE_RANGE_KBPS;
-use lectern_trace::scenario::{Link, StationSet};
+use lectern_trace::scenario::{Link, RainOutage, StationSet};
 use nix::sys::signal::{SigSet, Signal};
 
 use crate::Bus;
@@ -59,13 +59,30 @@ impl Terminal {
 
     /// Executes commands on the given stations of `bus` until SIGINT or SIGTERM arrives.
     /// `handle_reply` receives the result of each, or the reason why it was refused.
+    /// `outages` are applied as fades, with their times counted from this call.
     pub fn serve_commands(
         self,
         bus: &Bus,
         stations: Range<usize>,
+        outages: impl Iterator<Item = RainOutage>,
         handle_reply: impl Fn(Result<String, String>),
     ) {
-        while let Ok(Input::Line(line)) = self.0.recv() {
+        let (start_time, mut outages) = (Instant::now(), outages.peekable());
+        loop {
+            while let Some(outage) = outages.next_if(|next| next.start <= start_time.elapsed()) {
+                bus.apply_fault(
+                    outage.station_index,
+                    Fault::Fade(Link::Both),
+                    outage.duration,
+                );
+            }
+            let next_start = outages.peek().map_or(Duration::MAX, |next| next.start);
+            let line = match (self.0).recv_timeout(next_start.saturating_sub(start_time.elapsed()))
+            {
+                Ok(Input::Line(line)) => line,
+                Err(mpsc::RecvTimeoutError::Timeout) => continue,
+                Ok(Input::Termination) | Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            };
             match Vec::from_iter(line.split_whitespace())[..] {
                 [] => {}
                 ["stats"] => handle_reply(Ok(describe_stats(bus))),

@@ -59,7 +59,7 @@ pub fn run_demo(
         launcher: StationLauncher {
             program,
             key_file,
-            uplink: bus.get_uplink_address(),
+            uplink: Some(bus.get_uplink_address()),
         },
         process_group: ProcessGroup::new()?,
         deck: script::write_deck(temporary_directory.path())?,

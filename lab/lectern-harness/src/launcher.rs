@@ -41,8 +41,8 @@ pub struct StationLauncher {
     pub program: PathBuf,
     /// The network key.
     pub key_file: PathBuf,
-    /// The bus's address for slot 0.
-    pub uplink: SocketAddr,
+    /// The bus's address for slot 0. Without it, stations are receive-only.
+    pub uplink: Option<SocketAddr>,
 }
 
 impl StationLauncher {
@@ -53,12 +53,17 @@ impl StationLauncher {
             .args(["station", "--name", name, "--key-file"])
             .arg(&self.key_file);
         for (option, address) in [
-            ("--downlink", ports.link.downlink),
+            ("--downlink", Some(ports.link.downlink)),
             ("--uplink", self.uplink),
-            ("--uplink-source", ports.link.uplink_source),
-            ("--console", ports.console),
+            (
+                "--uplink-source",
+                self.uplink.and(Some(ports.link.uplink_source)),
+            ),
+            ("--console", Some(ports.console)),
         ] {
-            command.arg(option).arg(address.to_string());
+            if let Some(address) = address {
+                command.arg(option).arg(address.to_string());
+            }
         }
         command
     }

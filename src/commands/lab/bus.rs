@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use lectern_bus::terminal::{Terminal, USAGE};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, StationAddress};
-use lectern_trace::scenario::{ChannelSettings, MAX_STATION_COUNT, Scenario};
+use lectern_trace::scenario::{
+    ChannelSettings, MAX_STATION_COUNT, RainOutage, RainOutages, Scenario,
+};
 
 use crate::output::{Log, QueuedStream};
 
@@ -31,7 +33,7 @@ pub struct Arguments {
     #[arg(conflicts_with_all = LOCAL_STATION_OPTIONS)]
     listen: Option<SocketAddr>,
     /// Weather
-    #[arg(long, default_value = "rain", value_parser = ["clear", "lossy", "rain", "storm"])]
+    #[arg(long, default_value = "rain", value_parser = ["clear", "lossy", "rain", "storm", "monsoon"])]
     profile: String,
     /// Override a key of a scenario's `[channel]` table, such as delay_ms=240. Repeatable
     #[arg(long, value_name = "KEY=VALUE")]
@@ -125,6 +127,14 @@ pub fn run_command(arguments: Arguments, log: &Log) -> anyhow::Result<ExitCode> 
         parse_channel(&arguments.profile, &arguments.channel)?,
         arguments.seed,
     );
+    ensure!(
+        channel.power_uptime_s == 0.0,
+        "power_uptime_s kills stations, which a bus cannot do; use `lectern run`"
+    );
+    ensure!(
+        channel.monsoon_gap_s == 0.0 || arguments.listen.is_none(),
+        "a hub cannot apply the storms of monsoon_gap_s to the stations of relays; use `lectern run`"
+    );
     let terminal = Terminal::open()?;
     if let Some((listen, station_count)) = arguments.listen.zip(arguments.host.station_count) {
         let hub = Hub::start(HubConfig {
@@ -148,6 +158,7 @@ pub fn run_command(arguments: Arguments, log: &Log) -> anyhow::Result<ExitCode> 
         Bus::start(config.clone())?,
         &config.stations,
         0,
+        RainOutages::new(&channel, seed, config.stations.len()),
     )
 }
 
@@ -158,6 +169,7 @@ pub fn serve_terminal(
     bus: Bus,
     stations: &[StationAddress],
     first_index: usize,
+    outages: impl Iterator<Item = RainOutage>,
 ) -> anyhow::Result<ExitCode> {
     let uplink = bus.get_uplink_address();
     let output = QueuedStream::open(std::io::stdout());
@@ -187,7 +199,7 @@ pub fn serve_terminal(
     }
     output.print_line(&format!("{USAGE}\nCtrl-C stops the bus."));
     let indices = first_index..first_index + stations.len();
-    terminal.serve_commands(&bus, indices, |reply| match reply {
+    terminal.serve_commands(&bus, indices, outages, |reply| match reply {
         Ok(text) => output.print_line(&text),
         Err(message) => log.print_error(&anyhow::anyhow!(message)),
     });
@@ -211,7 +223,7 @@ fn parse_channel(profile: &str, overrides: &[String]) -> anyhow::Result<ChannelS
             .split_once('=')
             .context("expected KEY=VALUE")
             .with_context(describe_error)?;
-        let quote = if value.starts_with(char::is_alphabetic) {
+        let quote = if value.starts_with(char::is_alphabetic) && value.parse::<bool>().is_err() {
             "\""
         } else {
             ""

@@ -61,5 +61,6 @@ pub fn run_command(arguments: Arguments, log: &Log) -> anyhow::Result<ExitCode> 
         Bus::start_relay(config.clone(), relay)?,
         &config.stations,
         relay.first_station,
+        std::iter::empty(),
     )
 }

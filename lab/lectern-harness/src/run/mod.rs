@@ -116,7 +116,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         launcher: StationLauncher {
             program: config.program.clone(),
             key_file,
-            uplink,
+            uplink: Some(uplink),
         },
         observers: Observers::start(config, scheduling, &ports, &mut allocator)?,
         disks: disks::Disks::create().context("cannot create the stations' directories")?,

@@ -44,7 +44,8 @@ impl StationProcess {
         let error_log_path = trace_path.with_extension("log");
         let rtp_output = context.observers.get_rtp_address(station_index);
         let studio = context.studios.get(&station_index);
-        let launcher = &context.launcher;
+        let mut launcher = context.launcher.clone();
+        (launcher.uplink).take_if(|_| scenario.stations.is_receive_only(station_index));
         let mut command = match studio {
             None => launcher.build_command(&setup.name, ports, setup.media_seed),
             Some(studio) => {

@@ -263,6 +263,18 @@ impl Action {
         !is_process_fault && !self.is_host_action() && !self.is_link_fault()
     }
 
+    /// Returns whether the action makes a station that holds no slot transmit.
+    pub fn requires_uplink(&self) -> bool {
+        matches!(
+            self,
+            Self::RequestFloor { .. }
+                | Self::RequestPresenter
+                | Self::AskQuestion { .. }
+                | Self::SendFile { .. }
+                | Self::Seminar(SeminarAction::AnswerPoll { .. } | SeminarAction::AcceptCall)
+        )
+    }
+
     /// Returns whether the action applies to the station's host, whether or not the station runs.
     pub fn is_host_action(&self) -> bool {
         matches!(self, Self::SaveDisk | Self::Reboot | Self::StepClock { .. })

@@ -1,5 +1,7 @@
 //! The `[channel]` table.
 
+use std::time::Duration;
+
 use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,10 @@ pub enum Profile {
     Rain,
     /// 5% random loss and frequent fades of up to 600 ms.
     Storm,
+    /// `Rain`, and storms that cause outages of up to 30 minutes.
+    Monsoon,
+    /// `Rain`, and power cuts.
+    Grid,
 }
 
 impl std::str::FromStr for Profile {
@@ -88,6 +94,14 @@ pub struct ChannelSettings {
     pub fade_gap_s: f64,
     /// Mean gap between one sender's fades. 0 disables them.
     pub uplink_fade_gap_s: f64,
+    /// Mean time between the starts of two storms with long outages. 0 disables them.
+    pub monsoon_gap_s: f64,
+    /// Mean time between the power cuts of a group of stations without batteries. 0 disables them.
+    pub power_uptime_s: f64,
+    /// Whether those storms and power cuts follow each other without their usual gaps.
+    pub is_back_to_back: bool,
+    /// The time at which their outages end, and after which none begins.
+    pub outage_end_s: Option<f64>,
     /// Share of packets delivered twice.
     pub duplicate_percent: f64,
     /// Share of packets held 10 ms longer.
@@ -98,12 +112,21 @@ pub struct ChannelSettings {
     pub collision: Collision,
 }
 
+impl ChannelSettings {
+    pub(super) fn get_outage_end(&self) -> Duration {
+        self.outage_end_s
+            .map_or(Duration::MAX, Duration::from_secs_f64)
+    }
+}
+
 impl From<Profile> for ChannelSettings {
     fn from(profile: Profile) -> Self {
         let (loss_percent, fade_ms, fade_gap_s, uplink_fade_gap_s) = match profile {
             Profile::Clear => ([0.0, 0.0], [200.0, 200.0], 0.0, 0.0),
             Profile::Lossy => ([5.0, 5.0], [200.0, 200.0], 0.0, 0.0),
-            Profile::Rain => ([1.0, 5.0], [200.0, 200.0], 10.0, 30.0),
+            Profile::Rain | Profile::Monsoon | Profile::Grid => {
+                ([1.0, 5.0], [200.0, 200.0], 10.0, 30.0)
+            }
             Profile::Storm => ([5.0, 5.0], [100.0, 600.0], 3.0, 15.0),
         };
         Self {
@@ -116,6 +139,18 @@ impl From<Profile> for ChannelSettings {
             fade_ms: fade_ms.into(),
             fade_gap_s,
             uplink_fade_gap_s,
+            monsoon_gap_s: if profile == Profile::Monsoon {
+                19.0 * 3600.0
+            } else {
+                0.0
+            },
+            power_uptime_s: if profile == Profile::Grid {
+                8.0 * 3600.0
+            } else {
+                0.0
+            },
+            is_back_to_back: false,
+            outage_end_s: None,
             duplicate_percent: 0.0,
             reorder_percent: 0.0,
             corrupt_percent: 0.0,

@@ -34,6 +34,8 @@ pub enum Stream {
     SourceId,
     Media,
     Event,
+    Storm,
+    Power,
 }
 
 pub fn create_rng(seed: u64, stream: Stream, station_index: usize, key: u64) -> ChaCha8Rng {

@@ -9,6 +9,7 @@ mod fields;
 mod file;
 mod generated;
 mod input;
+mod outages;
 mod parse;
 mod seconds;
 mod seminar;
@@ -35,6 +36,7 @@ pub use file::GeneratedFile;
 pub use generated::GeneratedContent;
 pub use input::OutsideInput;
 pub use lectern_types::{CodecChoice, PictureSize, ScreenContent, ScreenSettings};
+pub use outages::{RainOutage, RainOutages};
 pub use seminar::{SeminarAction, SeminarView};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
@@ -63,7 +65,7 @@ pub struct Scenario {
 }
 
 /// Settings shared by all stations.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct StationSettings {
     /// Bound of each station's uniform clock rate error.
     pub clock_drift_ppm: f64,
@@ -80,6 +82,9 @@ pub struct StationSettings {
     /// Whether every station of a real-process run records the seminar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_recording: bool,
+    /// The stations that have no uplink.
+    #[serde(skip_serializing_if = "<[usize]>::is_empty")]
+    pub receive_only: StationSet,
     /// Length to which each station's name is padded.
     pub name_bytes: Option<usize>,
 }
@@ -94,12 +99,18 @@ impl Default for StationSettings {
             codec: CodecChoice::Auto,
             transcoding_station: None,
             is_recording: false,
+            receive_only: StationSet::default(),
             name_bytes: None,
         }
     }
 }
 
 impl StationSettings {
+    /// Returns whether the station with `index` has no uplink.
+    pub fn is_receive_only(&self, index: usize) -> bool {
+        self.receive_only.binary_search(&index).is_ok()
+    }
+
     /// Returns `playout_delay_ms` as a duration.
     pub fn playout_delay(&self) -> Duration {
         Duration::from_millis(self.playout_delay_ms.into())

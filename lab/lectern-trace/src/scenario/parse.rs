@@ -36,6 +36,10 @@ const CHANNEL_KEYS: &[&str] = &[
     "fade_ms",
     "fade_gap_s",
     "uplink_fade_gap_s",
+    "monsoon_gap_s",
+    "power_uptime_s",
+    "is_back_to_back",
+    "outage_end_s",
     "duplicate_percent",
     "reorder_percent",
     "corrupt_percent",
@@ -49,6 +53,7 @@ const STATION_KEYS: &[&str] = &[
     "codec",
     "transcoding_station",
     "is_recording",
+    "receive_only",
     "name_bytes",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
@@ -157,6 +162,23 @@ fn parse_channel(field: &Field) -> Result<ChannelSettings> {
     ] {
         table.read_into(key, target, |field| field.to_bounds(0.0..=max))?;
     }
+    for (key, target) in [
+        ("monsoon_gap_s", &mut channel.monsoon_gap_s),
+        ("power_uptime_s", &mut channel.power_uptime_s),
+    ] {
+        table.read_into(key, target, |field| match field.to_number(0.0..=1e9)? {
+            seconds if 0.0 < seconds && seconds < 1.0 => {
+                Err(field.build_error("expected 0, or at least 1"))
+            }
+            seconds => Ok(seconds),
+        })?;
+    }
+    table.read_into(
+        "is_back_to_back",
+        &mut channel.is_back_to_back,
+        Field::deserialize,
+    )?;
+    channel.outage_end_s = table.read_optional("outage_end_s", Field::to_seconds)?;
     table.read_into("collision", &mut channel.collision, Field::deserialize)?;
     Ok(channel)
 }
@@ -185,6 +207,9 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
         &mut settings.is_recording,
         Field::deserialize,
     )?;
+    table.read_into("receive_only", &mut settings.receive_only, |field| {
+        parse_stations(field, station_count)
+    })?;
     settings.transcoding_station = table.read_optional("transcoding_station", |field| {
         field.to_integer(0..=station_count - 1)
     })?;
@@ -192,6 +217,17 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
         field.to_integer(0..=lectern_types::limits::MAX_NAME_BYTES)
     })?;
     Ok(settings)
+}
+
+fn parse_stations(field: &Field, station_count: usize) -> Result<StationSet> {
+    match field.as_str() {
+        Some(text) => {
+            StationSet::parse(text, station_count).map_err(|message| field.build_error(message))
+        }
+        None => Ok(StationSet::from_iter([
+            field.to_integer(0..=station_count - 1)?
+        ])),
+    }
 }
 
 fn parse_playout_delay(field: &Field) -> Result<u32> {
@@ -219,7 +255,9 @@ impl EventParser<'_> {
         table.check_keys(&[EVENT_KEYS, action_keys].concat())?;
         Ok(ScenarioEvent {
             time: table.read_required("at_s", Field::to_duration)?,
-            stations: table.read_required("stations", |field| self.parse_stations(field))?,
+            stations: table.read_required("stations", |field| {
+                parse_stations(field, self.station_count)
+            })?,
             spread: table
                 .read_optional("spread_s", Field::to_duration)?
                 .unwrap_or_default(),
@@ -356,14 +394,6 @@ impl EventParser<'_> {
 
     fn parse_station_index(&self, field: &Field) -> Result<usize> {
         field.to_integer(0..=self.station_count - 1)
-    }
-
-    fn parse_stations(&self, field: &Field) -> Result<StationSet> {
-        match field.as_str() {
-            Some(text) => StationSet::parse(text, self.station_count)
-                .map_err(|message| field.build_error(message)),
-            None => Ok(StationSet::from_iter([self.parse_station_index(field)?])),
-        }
     }
 
     fn parse_screen(&self, field: &Field) -> Result<ScreenContent> {

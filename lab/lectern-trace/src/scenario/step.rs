@@ -149,6 +149,9 @@ pub enum Refusal {
     /// `pause` found a paused process.
     #[error("the station is already paused")]
     AlreadyPaused,
+    /// The step would make a station of `receive_only` transmit.
+    #[error("the station is receive-only")]
+    ReceiveOnly,
     /// `remove_question` found no question.
     #[error("the station has no open question that it may remove")]
     NoQuestion,

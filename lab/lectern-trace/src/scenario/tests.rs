@@ -298,3 +298,21 @@ fn restarted_station_gets_the_disk_that_its_kill_selected() {
         "keep_disk"
     );
 }
+
+#[test]
+fn receive_only_station_is_refused_what_needs_an_uplink() {
+    let scenario = parse_body(
+        r#"stations.receive_only = "1-2,7"
+        event = [
+          { at_s = 1, stations = "0-1", action = "request_floor" },
+          { at_s = 2, stations = "2-3", action = "ask_question", bytes = 0 },
+          { at_s = 3, stations = 7, action = "set_playout_delay", playout_delay_ms = 670 },
+        ]"#,
+    )
+    .unwrap();
+    assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
+    assert_eq!(
+        summarize_steps(&mut Timeline::new(&scenario), 60),
+        "1 RequestFloor, 1 RequestFloor refused, 2 AskQuestion refused, 2 AskQuestion, 3 SetPlayoutDelay"
+    );
+}

@@ -44,7 +44,8 @@ impl Timeline {
                 .collect(),
             initial_stations: Vec::new(),
         };
-        for event_index in 0..scenario.events.len() {
+        (timeline.scenario.events).extend(scenario.draw_outage_events());
+        for event_index in 0..timeline.scenario.events.len() {
             timeline.queue_event(event_index);
         }
         for station_index in find_initial_stations(scenario) {
@@ -234,6 +235,9 @@ impl Timeline {
             (action, _) if action.is_link_fault() || action.is_host_action() => None,
             (Action::Start { .. }, _) => station.is_running.then_some(Refusal::AlreadyRunning),
             _ if !station.is_running => Some(Refusal::NotRunning),
+            (action, _) if action.requires_uplink() => (self.scenario.stations)
+                .is_receive_only(task.station_index)
+                .then_some(Refusal::ReceiveOnly),
             (Action::Pause { .. }, Trigger::Scripted) => {
                 station.resume_time.map(|_| Refusal::AlreadyPaused)
             }
