@@ -109,6 +109,7 @@ impl From<StationError> for ApiError {
                 CommandError::InvalidValue(_)
                 | CommandError::InvertedRectangle(_)
                 | CommandError::InvalidPlayoutDelay(_)
+                | CommandError::TextTooLong { .. }
                 | CommandError::LimitExceeded { .. },
             )
             | StationError::InvalidInput(_) => StatusCode::BAD_REQUEST,

@@ -47,11 +47,7 @@ impl UndoHistory {
 
     pub(crate) fn undo_dismissal(&mut self, questions: &mut Questions) -> Result<(), CommandError> {
         let question_count = questions.queue().questions.len() + self.get_question_count();
-        check_limit(
-            "the length of the queue",
-            question_count,
-            MAX_QUESTION_COUNT,
-        )?;
+        check_limit("questions in the queue", question_count, MAX_QUESTION_COUNT)?;
         let (former_ids, entries) = self.0.pop_back().ok_or(CommandError::NothingToUndo)?;
         questions.reinsert_questions(&former_ids, entries);
         Ok(())

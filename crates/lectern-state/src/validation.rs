@@ -4,7 +4,9 @@ use lectern_types::limits::{
     MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_POLL_OPTION_BYTES, MAX_POLL_OPTION_COUNT,
     MAX_POLL_QUESTION_BYTES, MAX_VOTE_COUNT,
 };
-use lectern_types::{CommandError, FocusArea, MAX_COORDINATE, Point, PollKind, Rectangle};
+use lectern_types::{
+    CommandError, FocusArea, MAX_COORDINATE, Point, PollKind, Rectangle, check_text_length,
+};
 
 pub(crate) fn check_limit(
     quantity: &'static str,
@@ -23,27 +25,22 @@ pub(crate) fn check_limit(
 }
 
 pub(crate) fn check_point(point: Point) -> Result<(), CommandError> {
-    check_limit(
-        "the coordinate",
-        point.x.max(point.y).into(),
-        MAX_COORDINATE.into(),
+    check_rule(
+        point.x.max(point.y) <= MAX_COORDINATE,
+        "a point is outside the screen",
     )
 }
 
 pub(crate) fn check_focus_areas(areas: &[FocusArea]) -> Result<(), CommandError> {
-    check_limit(
-        "the number of focus areas",
-        areas.len(),
-        MAX_FOCUS_AREA_COUNT,
-    )?;
+    check_limit("focus areas", areas.len(), MAX_FOCUS_AREA_COUNT)?;
     for (index, area) in areas.iter().enumerate() {
         let Rectangle {
             top_left,
             bottom_right,
         } = area.rectangle;
-        check_limit(
-            "the label length in bytes",
-            area.label.len(),
+        check_text_length(
+            format_args!("the label of focus area {}", index + 1),
+            &area.label,
             MAX_LABEL_BYTES,
         )?;
         check_point(bottom_right)?;
@@ -59,17 +56,12 @@ pub(crate) fn check_poll(
     question: &str,
     options: &[String],
 ) -> Result<(), CommandError> {
-    let quantity = "the poll question length in bytes";
-    check_limit(quantity, question.len(), MAX_POLL_QUESTION_BYTES)?;
-    check_limit(
-        "the number of options",
-        options.len(),
-        MAX_POLL_OPTION_COUNT,
-    )?;
+    check_text_length("the poll's question", question, MAX_POLL_QUESTION_BYTES)?;
+    check_limit("options", options.len(), MAX_POLL_OPTION_COUNT)?;
     for (index, option) in options.iter().enumerate() {
-        check_limit(
-            "the option length in bytes",
-            option.len(),
+        check_text_length(
+            format_args!("option {}", index + 1),
+            option,
             MAX_POLL_OPTION_BYTES,
         )?;
         check_rule(!option.trim().is_empty(), "an option is empty")?;
@@ -86,11 +78,7 @@ pub(crate) fn check_votes(counts: &[u32], option_count: usize) -> Result<(), Com
     check_rule(counts.len() == option_count, message)?;
     let max_count = counts.iter().copied().max().unwrap_or(0) as usize;
     check_rule(max_count > 0, "the answer has no votes")?;
-    check_limit(
-        "the number of votes for one option",
-        max_count,
-        MAX_VOTE_COUNT,
-    )
+    check_limit("votes for one option", max_count, MAX_VOTE_COUNT)
 }
 
 pub(crate) fn check_rule(is_met: bool, message: &'static str) -> Result<(), CommandError> {

@@ -97,14 +97,46 @@ pub enum CommandError {
         .0.as_millis(), PLAYOUT_DELAYS_MS.start(), PLAYOUT_DELAYS_MS.end()
     )]
     InvalidPlayoutDelay(Duration),
-    /// A size, count or coordinate exceeds its limit.
-    #[error("{quantity} is {actual}, above the limit of {limit}")]
+    /// A text exceeds its limit.
+    #[error(
+        "{subject} is {excess_character_count} character{} too long for the limit of {max_bytes} bytes",
+        if *.excess_character_count == 1 { "" } else { "s" }
+    )]
+    TextTooLong {
+        /// Names the text, such as "the reply".
+        subject: String,
+        /// The characters at the end of the text that do not fit.
+        excess_character_count: usize,
+        /// The largest accepted length in UTF-8.
+        max_bytes: usize,
+    },
+    /// A count exceeds its limit.
+    #[error("{actual} {quantity} are too many: the limit is {limit}")]
     LimitExceeded {
-        /// The name and unit of the quantity.
+        /// What is counted, in the plural.
         quantity: &'static str,
         /// The refused value.
         actual: usize,
         /// The largest accepted value.
         limit: usize,
     },
+}
+
+/// Refuses a user's `text` if it is longer than `max_bytes`. `subject` names it in the error.
+pub fn check_text_length(
+    subject: impl ToString,
+    text: &str,
+    max_bytes: usize,
+) -> Result<(), CommandError> {
+    if text.len() <= max_bytes {
+        return Ok(());
+    }
+    let characters = text.char_indices();
+    Err(CommandError::TextTooLong {
+        subject: subject.to_string(),
+        excess_character_count: characters
+            .filter(|(index, character)| index + character.len_utf8() > max_bytes)
+            .count(),
+        max_bytes,
+    })
 }

@@ -180,8 +180,8 @@ impl QuestionInbox {
         student: Student,
         request: StudentQuestionRequest,
     ) -> Result<StudentQuestion, ApiError> {
-        let name = normalize_text("name", &request.name, MAX_NAME_BYTES)?;
-        let text = normalize_text("question", &request.text, MAX_TEXT_BYTES)?;
+        let name = normalize_text("the name", &request.name, MAX_NAME_BYTES)?;
+        let text = normalize_text("the question", &request.text, MAX_TEXT_BYTES)?;
         let mut inbox = self.lock();
         if inbox.is_seminar_ended {
             return Err(StationError::from(CommandError::SeminarEnded).into());
@@ -382,18 +382,13 @@ fn find_presented_seminar(view: &StateView) -> Option<SeminarId> {
 }
 
 /// Returns `text` on one line, with single spaces in place of control characters and runs of white space.
-fn normalize_text(field: &str, text: &str, max_bytes: usize) -> Result<String, ApiError> {
+fn normalize_text(subject: &str, text: &str, max_bytes: usize) -> Result<String, ApiError> {
     let words = text.split(|character: char| character.is_whitespace() || character.is_control());
     let text = words
         .filter(|word| !word.is_empty())
         .collect::<Vec<_>>()
         .join(" ");
-    if text.len() > max_bytes {
-        return Err(ApiError::bad_request(format!(
-            "the {field} has {} bytes, above the limit of {max_bytes}",
-            text.len()
-        )));
-    }
+    lectern_types::check_text_length(subject, &text, max_bytes).map_err(ApiError::bad_request)?;
     Ok(text)
 }
 

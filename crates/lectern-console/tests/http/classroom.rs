@@ -315,8 +315,16 @@ fn oversized_or_unknown_input_is_refused_with_its_cause() {
     let hall = Hall::start();
     let student = hall.add_student(1);
     for (body, expected_status, expected_text) in [
-        (json!({"name": "é".repeat(33)}), 400, "limit of 64"),
-        (json!({"text": "a".repeat(401)}), 400, "limit of 400"),
+        (
+            json!({"name": "é".repeat(33)}),
+            400,
+            "the name is 1 character too long for the limit of 64 bytes",
+        ),
+        (
+            json!({"text": "a".repeat(401)}),
+            400,
+            "the question is 1 character too long for the limit of 400 bytes",
+        ),
         (json!({"text": "a".repeat(5000)}), 413, "4096"),
         (json!({"asker": "Namur"}), 400, "asker"),
     ] {

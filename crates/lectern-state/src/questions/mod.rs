@@ -62,13 +62,9 @@ impl Questions {
     pub(crate) fn ask_question(&mut self, text: String) -> Result<QuestionId, CommandError> {
         let own_questions = self.own_questions().iter();
         let open_count = own_questions.filter(|own| is_open(own)).count();
+        lectern_types::check_text_length("the question", &text, MAX_QUESTION_BYTES)?;
         check_limit(
-            "the question length in bytes",
-            text.len(),
-            MAX_QUESTION_BYTES,
-        )?;
-        check_limit(
-            "the number of this station's open questions",
+            "open questions from one campus",
             open_count + 1,
             MAX_OWN_QUESTION_COUNT,
         )?;

@@ -24,7 +24,7 @@ use crate::questions::Questions;
 use crate::replies::Replies;
 use crate::title::Title;
 use crate::undo::UndoHistory;
-use crate::validation::{check_limit, check_rule};
+use crate::validation::check_rule;
 
 /// What this station announces as the presenter, other than the pointer and the focus areas.
 #[derive(Clone, Debug, Default)]
@@ -215,7 +215,7 @@ impl Seminar {
             }
             ChairCommand::SetPollPhase(id, phase) => self.polls.set_phase(id, phase)?,
             ChairCommand::ReplyToQuestion(id, text) => {
-                check_limit("the reply length in bytes", text.len(), MAX_REPLY_BYTES)?;
+                lectern_types::check_text_length("the reply", &text, MAX_REPLY_BYTES)?;
                 check_rule(!text.trim().is_empty(), "the reply is empty")?;
                 let question = self.find_question(id)?.clone();
                 self.replies.append_reply(Reply { question, text });

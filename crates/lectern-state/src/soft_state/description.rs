@@ -10,16 +10,11 @@ use super::SoftState;
 use crate::collector::Announcement;
 use crate::expiry::MAX_DETECTION_DELAY;
 use crate::title::extract_title;
-use crate::validation::check_limit;
 
 impl SoftState {
     /// Replaces the own session description.
     pub fn set_description(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
-        check_limit(
-            "the description length in bytes",
-            text.len(),
-            MAX_DESCRIPTION_BYTES,
-        )?;
+        lectern_types::check_text_length("the description", &text, MAX_DESCRIPTION_BYTES)?;
         if self.is_presenter() {
             let unix_time_s = self.convert_to_unix_time(now);
             self.seminar

@@ -183,7 +183,7 @@ fn invalid_input_is_refused_and_changes_nothing() {
         presenter.set_focus(now, inverted_areas, scene),
         Err(CommandError::InvertedRectangle(1))
     );
-    for result in [
+    let results = [
         presenter.set_description(now, "d".repeat(MAX_DESCRIPTION_BYTES + 1)),
         presenter.set_focus(now, build_areas(MAX_FOCUS_AREA_COUNT + 1, ""), scene),
         presenter.set_focus(now, build_areas(1, &"l".repeat(MAX_LABEL_BYTES + 1)), scene),
@@ -198,12 +198,19 @@ fn invalid_input_is_refused_and_changes_nothing() {
             }),
         ),
         presenter.ask_question(now, "q".repeat(MAX_QUESTION_BYTES + 1)),
-    ] {
-        assert!(
-            matches!(result, Err(CommandError::LimitExceeded { .. })),
-            "{result:?}"
-        );
-    }
+        presenter.ask_question(now, "語".repeat(MAX_QUESTION_BYTES / 3 + 10)),
+    ];
+    assert_eq!(
+        results.map(|result| result.unwrap_err().to_string()),
+        [
+            "the description is 1 character too long for the limit of 65536 bytes",
+            "257 focus areas are too many: the limit is 256",
+            "the label of focus area 1 is 1 character too long for the limit of 256 bytes",
+            "a point is outside the screen",
+            "the question is 1 character too long for the limit of 500 bytes",
+            "the question is 10 characters too long for the limit of 500 bytes",
+        ]
+    );
     assert_eq!(presenter.poll_view(), None);
 }
 

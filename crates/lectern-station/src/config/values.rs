@@ -57,11 +57,7 @@ pub(super) fn parse_name(text: &str) -> Result<String> {
         !text.contains(char::is_control),
         "the name contains a control character"
     );
-    let length = text.len();
-    ensure!(
-        length <= MAX_NAME_BYTES,
-        "the name has {length} bytes, above the limit of {MAX_NAME_BYTES}"
-    );
+    lectern_types::check_text_length("the name", text, MAX_NAME_BYTES)?;
     Ok(text.to_owned())
 }
 
