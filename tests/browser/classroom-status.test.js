@@ -110,6 +110,27 @@ describe("the status that a classroom shows", () => {
     await waitForTally("1,0");
   });
 
+  it("shows a receive-only hall the options and its students' totals, and offers nothing that it cannot send", async () => {
+    const receiveOnly = { uplink: null, "uplink-source": null };
+    const [room, classroom] = [
+      new Campus(await network.startStation("Huy", receiveOnly), browser),
+      new Campus(await startClassroomStation(network, "Spa", receiveOnly), browser),
+    ];
+    const [student] = await Promise.all([
+      openStudentPage(browser, classroom.station.classroomUrl),
+      ...[room, classroom].map((campus) => campus.openConsole()),
+    ]);
+    await room.page.locator("#poll-options button:disabled", { hasText: "Yes" }).waitFor();
+    await tapSettled(student.locator("#poll-options").getByRole("button", { name: "No" }));
+    await waitForText(student, "#poll-status", "Your answer counts in this hall only");
+    await waitForText(classroom.page, "#hall-tally:visible", "Yes0No1");
+    assert.ok(await classroom.page.locator("#unsent-votes").isHidden());
+    assert.ok(await student.locator("#question-form").isHidden());
+    const postQuestion = async () => (await fetch("/api/questions", { method: "POST", body: "{}" })).status;
+    assert.equal(await student.evaluate(postQuestion), 409);
+    await Promise.all([student.close(), room.closeConsole(), classroom.closeConsole()]);
+  });
+
   it("keeps votes and questions through a restart of the campus", async () => {
     await openPanel(operator, "classroom");
     await askQuestion(ada, "Is this kept?");
@@ -145,7 +166,8 @@ describe("the status that a classroom shows", () => {
     await lecturer.station.sendRequest("PUT", pollPath, { phase: "closed" });
     await lecturer.station.sendRequest("POST", "polls", { question: "Which?", options: ["Alpha", "Beta"] });
     await castVote(ada, "Beta");
-    await hall.station.sendRequest("POST", "classroom/answers");
+    const { poll_id: pollId, counts } = (await hall.station.sendRequest("GET", "classroom")).answers;
+    await hall.station.sendRequest("PUT", `polls/${pollId}/answer`, { counts });
     await waitForText(ada, "#poll-status", "Your answer is counted");
     await castVote(ada, "Alpha");
     const { poll } = await lecturer.station.getState();

@@ -254,6 +254,8 @@ interface StationState {
   slot_reserved: boolean;
   seminar_ended: boolean;
   ending_grants: string[];
+  /** Only in the students' state, whose `own` describes the student and not the campus. */
+  can_transmit?: boolean;
   deck: DeckState | null;
   files: FilesState;
   shown_decks: (ShownDeck | null)[];

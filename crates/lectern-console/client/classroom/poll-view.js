@@ -17,10 +17,16 @@ const STATUS_TEXTS = {
 /**
  * @param {Poll} poll
  * @param {Vote} vote
+ * @param {boolean} canTransmit Whether the campus has an uplink.
  */
-function describeVote({ phase, result, options }, { option, status, counted_option: countedOption }) {
+function describeVote({ phase, result, options }, { option, status, counted_option: countedOption }, canTransmit) {
   const isOpen = phase === "open";
   const prefix = isOpen ? "" : result ? "The answers of all campuses. " : "The poll is closed. ";
+  if (!canTransmit && result) return "The answers of the other campuses. This campus only receives.";
+  if (!canTransmit) {
+    const answer = option === null ? "Answers count" : "✓ Your answer counts";
+    return `${prefix}${answer} in this hall only, because this campus cannot send.`;
+  }
   if (option === null) return prefix.trim() || "Your campus sends only the totals.";
   const isEarlierCounted = typeof countedOption === "number" && status !== "counted";
   if (!isOpen && isEarlierCounted) return `${prefix}✓ Your earlier answer is counted: ${options[countedOption]}.`;
@@ -42,14 +48,14 @@ export class PollView {
   }
 
   render() {
-    const { poll } = this.#session.state;
+    const { poll, can_transmit: canTransmit = false } = this.#session.state;
     findElement("#poll").hidden = !poll;
     if (!poll) return;
     this.#refreshVote(poll.id).catch(console.debug);
     const chosenOption = this.#vote.option;
     const isOpen = poll.phase === "open";
     setText("#poll-question", poll.question || (poll.kind === "roll_call" ? "Roll call" : "Poll"));
-    setText("#poll-status", describeVote(poll, this.#vote));
+    setText("#poll-status", describeVote(poll, this.#vote, canTransmit));
     renderList("#poll-options", poll.result ? [] : [...poll.options.entries()], ([option, text]) =>
       createElement("button", { dir: "auto", onclick: () => this.#sendAnswer(option) }, text),
     );

@@ -69,7 +69,7 @@ export class QuestionsView {
 
   render() {
     const hasPresenter = this.#session.state.presenter !== null;
-    const { questions, replies, seminar_ended: isEnded } = this.#session.state;
+    const { questions, replies, seminar_ended: isEnded, can_transmit: canTransmit } = this.#session.state;
     // A student reads the outcome of a question until the next seminar begins.
     const pastIds = updatePastIds(this.#questions, isEnded);
     const ownQuestions = this.#questions.filter(({ id }) => isEnded || !pastIds.has(id));
@@ -86,7 +86,8 @@ export class QuestionsView {
     );
     setPressed("#hand", this.#findHand() !== undefined);
     findElement("#seminar-end").hidden = !isEnded;
-    findElement("#question-form").hidden = isEnded;
+    findElement("#question-form").hidden = isEnded || !canTransmit;
+    findElement("#receive-only").hidden = isEnded || Boolean(canTransmit);
     findElement("#answered").hidden = replies.length === 0;
     renderList("#replies", replies.toReversed(), ({ question, text }) =>
       createElement(
@@ -152,6 +153,7 @@ export class QuestionsView {
   async #askQuestion() {
     const { value } = this.#textInput;
     if (value.trim() !== "") await this.#submitQuestion(value);
+    else showNotice("Type a question first.", "info");
     if (this.#textInput.value === value) this.#setText("");
   }
 

@@ -15,16 +15,18 @@ const DELIVERY_TEXTS = {
 const sendVotes = () => sendCommand("POST", "classroom/answers");
 
 /**
- * Renders the tally, and its unsent votes in the Poll panel too. Returns whether the operator should send it.
+ * Renders the tally, and in the Poll panel its unsent votes or, at a receive-only station, all of it.
+ * Returns whether the operator should send it.
  * @param {StationState} state
  * @param {ClassroomStatus["answers"]} answers
  */
 export function renderTally({ poll, own }, answers) {
   const isShown = poll !== null && poll.id === answers?.poll_id;
-  const unsentCount = isShown ? answers.unsent_count : 0;
+  const unsentCount = isShown && own.can_transmit ? answers.unsent_count : 0;
   const isOpen = poll?.phase === "open";
   const canSend = isOpen && unsentCount > 0 && own.can_transmit;
   findElement("#student-answers").hidden = !isShown;
+  findElement("#hall-answers").hidden = !isShown || own.can_transmit;
   findElement("#unsent-votes").hidden = unsentCount === 0;
   Object.assign(findElement("#send-unsent-votes"), { hidden: !canSend, onclick: sendVotes });
   if (!isShown) return false;
@@ -38,7 +40,7 @@ export function renderTally({ poll, own }, answers) {
   const votes = formatCount(unsentCount, "student's vote", "students' votes");
   const closedText = `The poll closed without ${formatCount(unsentCount, "new or changed vote", "new or changed votes")}.`;
   setText("#unsent-votes", isOpen ? `Not sent yet: ${votes}.${warning}` : closedText);
-  renderResult("#student-tally", poll.options, answers.counts);
+  for (const selector of ["#student-tally", "#hall-tally"]) renderResult(selector, poll.options, answers.counts);
   const delivery = unsentCount > 0 ? "Not sent." : voteCount > 0 && own.answer ? DELIVERY_TEXTS[own.answer.status] : "";
   const summary = `Answers: ${voteCount}. Network addresses: ${answers.address_count}.`;
   setText("#student-tally-status", `${summary} ${delivery}${warning}`);

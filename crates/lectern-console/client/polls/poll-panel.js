@@ -87,17 +87,20 @@ export class PollPanel {
    * @param {Poll} poll
    * @param {boolean} canAnswer
    */
-  #renderOptions({ id, options }, canAnswer) {
-    const list = findElement("#poll-options");
+  #renderOptions({ id, options, result }, canAnswer) {
+    const [list, { own }] = [findElement("#poll-options"), this.#session.state];
+    // A receive-only hall reads the options here, unless a tally lists them.
+    const isReadOnly = !own.can_transmit && !result && findElement("#hall-answers").hidden;
     // One vote would replace those of a whole class.
-    list.hidden = !canAnswer || countVotes(this.#session.state.own.answer) > 1;
+    list.hidden = !isReadOnly && (!canAnswer || countVotes(own.answer) > 1);
     const entries = options.map((text, option) => ({ id, text, option }));
     renderList("#poll-options", entries, ({ text, option }) => {
       const onclick = () => sendCommand("PUT", `polls/${id}/answer`, { option });
       return createElement("li", {}, createElement("button", { dir: "auto", onclick }, text));
     });
     for (const [index, button] of list.querySelectorAll("button").entries()) {
-      button.ariaPressed = String(Boolean(this.#session.state.own.answer?.counts[index]));
+      button.ariaPressed = String(Boolean(own.answer?.counts[index]));
+      button.disabled = !canAnswer;
     }
   }
 

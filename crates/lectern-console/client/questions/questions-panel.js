@@ -176,6 +176,7 @@ export class QuestionsPanel {
     this.#setInputText("");
     try {
       if (text) await sendCommand("POST", "questions", { text });
+      else showNotice("Type a question first.", "info");
     } catch (error) {
       if (this.#input.value === "") this.#setInputText(text);
       throw error;

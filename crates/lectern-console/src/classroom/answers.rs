@@ -203,6 +203,14 @@ impl BallotBox {
         })
     }
 
+    /// Returns whether `counts` is the sum of the votes in poll `id`, and has any vote.
+    pub fn is_vote_sum(&self, id: PollId, counts: &[u32]) -> bool {
+        let ballots = self.lock();
+        ballots.poll_id == Some(id)
+            && !ballots.get_votes().is_empty()
+            && ballots.sum_votes() == counts
+    }
+
     /// Passes the sum of the votes to `answer_poll`, and records which votes it includes.
     pub(super) fn send_votes(
         &self,
@@ -276,10 +284,6 @@ impl Ballots {
     fn follow_answer(&mut self, answer: &OwnAnswer) {
         if self.get_votes().is_empty() {
             return;
-        }
-        // A script may send the sum like any other answer.
-        if answer.counts == self.sum_votes() {
-            self.mark_votes_sent();
         }
         for vote in &mut self.votes {
             if answer.status == AnswerStatus::Counted {
@@ -377,6 +381,24 @@ mod tests {
                     .status
             };
             assert_eq!([1, 3].map(get_status), expected);
+        }
+    }
+
+    #[test]
+    fn operator_s_vote_sends_no_student_s_vote_for_the_same_option() {
+        let (ballot_box, mut view) = (BallotBox::default(), create_view(1, PollPhase::Open));
+        view.own_answer = Some(OwnAnswer {
+            counts: vec![1, 0],
+            status: AnswerStatus::Counted,
+        });
+        ballot_box.follow_view(&view);
+        for cookie in 1..=2 {
+            cast_vote(&ballot_box, cookie, 0, 1);
+            ballot_box.follow_view(&view);
+            assert_eq!(
+                ballot_box.get_tally().unwrap().unsent_count,
+                cookie as usize
+            );
         }
     }
 

@@ -136,6 +136,10 @@ async fn ask_question(
     JsonBody(request): JsonBody<StudentQuestionRequest>,
 ) -> DurableResult {
     context.check_command_rate(student)?;
+    if !context.station.get_info().can_transmit {
+        let message = "this campus is receive-only, so no question can reach the speaker";
+        return Err(ApiError::new(StatusCode::CONFLICT, message));
+    }
     context.fanout.read_state().await?;
     let question = context.records.questions.add_question(student, request)?;
     context

@@ -47,6 +47,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
         "poll": state.poll,
         "received_files": state.files.received,
         "seminar_ended": state.seminar_ended,
+        "can_transmit": state.own.can_transmit,
         "playout_delay_ms": state.own.playout_delay_ms,
         "link": {
             "slots": ages.collect::<Value>(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
@@ -12,7 +12,9 @@ use lectern_types::{ChairCommand, Command, CommandError, PollId, PollKind, PollR
 
 use crate::api::{AnswerRequest, PhaseRequest, PollIdText, PollRecordResponse, PollRequest};
 use crate::body::JsonBody;
-use crate::context::{DurableResult, Routes, Station, execute_chair_command, execute_durably};
+use crate::context::{
+    Context, DurableResult, Routes, Station, execute_chair_command, execute_durably,
+};
 use crate::error::ApiError;
 
 /// Tells a spreadsheet that the file is UTF-8.
@@ -53,13 +55,23 @@ async fn set_phase(
 }
 
 async fn answer_poll(
-    station: Station,
+    State(Context {
+        station, classroom, ..
+    }): State<Context>,
     Path(id): Path<String>,
     JsonBody(request): JsonBody<AnswerRequest>,
 ) -> DurableResult {
     let id = parse_poll_id(id)?;
     let counts = match (request.option, request.counts) {
-        (None, Some(counts)) => counts,
+        (None, Some(counts)) => {
+            match classroom.map(|classroom| classroom.context.records.clone()) {
+                // A script may send the students' sum like any other answer.
+                Some(records) if records.answers.is_vote_sum(id, &counts) => {
+                    return records.send_answers().await;
+                }
+                _ => counts,
+            }
+        }
         (Some(option), None) => build_single_vote(&station, id, option)?,
         _ => {
             return Err(ApiError::bad_request(
