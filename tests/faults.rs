@@ -14,8 +14,8 @@ use lectern_trace::{
 };
 use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
-use support::get_core_count;
 use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
+use support::{get_core_count, report_skipped};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
 const KEYFRAME_BYTES: u32 = 72_000;
@@ -268,23 +268,21 @@ fn promises_hold_with_a_delay_of_300_ms() {
 }
 
 #[test]
-#[ignore = "needs 32 cores; scripts/test runs it on a host that has them"]
+#[ignore = "takes 32 cores for over 2 minutes, so only scripts/test runs it"]
 fn promises_hold_for_1000_stations_under_faults() {
     play_1000_stations(CodecChoice::H264);
 }
 
 #[test]
-#[ignore = "needs 32 cores; scripts/test runs it on a host that has them"]
+#[ignore = "takes 32 cores for over 2 minutes, so only scripts/test runs it"]
 fn default_codec_keeps_the_promises_for_1000_stations() {
     play_1000_stations(CodecChoice::Auto);
 }
 
 fn play_1000_stations(codec: CodecChoice) {
-    let core_count = get_core_count();
-    assert!(
-        core_count >= 32,
-        "faults-1000 needs 32 cores, and this host has {core_count}"
-    );
+    if get_core_count() < 32 {
+        return report_skipped("needs 32 cores");
+    }
     let scenario = select_codec(load_scenario("faults-1000"), codec);
     let run = ScenarioRun::assert_passes(&scenario);
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);

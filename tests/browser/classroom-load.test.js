@@ -9,7 +9,6 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,13 +19,15 @@ import { openFirefoxPage, openStudentPage, startClassroomStation } from "./suppo
 import { launchFirefox } from "./support/firefox.js";
 import { listAllowedCores, PRIORITY_WRAPPER } from "./support/host.js";
 import { LECTERN_PATH, Network } from "./support/network.js";
+import { CORE_COUNT, reserveCores } from "./support/runner.js";
 import { assertNoExcess } from "./support/stalls.js";
 
 /**
  * The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall,
  * which watches small pictures of the presenter, with generated microphones and without Firefox.
  */
-const IS_FULL_SIZE = availableParallelism() >= 12;
+const IS_FULL_SIZE = CORE_COUNT >= 12;
+reserveCores(16);
 const VIEWER_COUNT = IS_FULL_SIZE ? 500 : 25;
 /** Of each of three types: stalled, slow and reconnecting. */
 const FAULTY_COUNT = IS_FULL_SIZE ? 20 : 1;

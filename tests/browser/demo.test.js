@@ -11,6 +11,9 @@ import { test } from "node:test";
 
 import { clickButton, launchBrowser, waitForText } from "./support/browser.js";
 import { LECTERN_PATH } from "./support/network.js";
+import { reserveCores } from "./support/runner.js";
+
+reserveCores(6);
 
 test("a user speaks from one station while another crashes and recovers", async (context) => {
   const address = `127.${randomInt(1, 255)}.${randomInt(256)}.1:8700`;

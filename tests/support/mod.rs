@@ -3,7 +3,6 @@
 // Each test binary uses a subset.
 #![allow(dead_code, unused_imports)]
 
-mod cores;
 pub mod known_failure;
 pub mod run;
 pub mod stalls;
@@ -12,10 +11,12 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-pub use cores::{CoreReservation, get_core_count, reserve_cores};
 pub use lectern_harness::{
     ChildProcess, HttpClient, HttpResponse, PortAllocator, ProcessGroup, Signal,
     draw_loopback_address,
+};
+pub use lectern_test_runner::{
+    CoreReservation, get_core_count, report_notice, report_skipped, reserve_cores,
 };
 
 /// The path of the binary under test.

@@ -12,7 +12,7 @@ use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::known_failure::{expect_failure_in_stalls, print_notice};
+use super::known_failure::expect_failure_in_stalls;
 use super::stalls::start_stall_monitor;
 use super::{create_command, get_core_count, reserve_cores};
 
@@ -73,8 +73,8 @@ pub fn fit_to_host(scenario: Scenario) -> Scenario {
     if estimate_cores(&scenario) * CORE_MARGIN <= get_core_count() as f64 {
         return scenario;
     }
-    print_notice(&format!(
-        "REDUCED on this host of {} cores to no camera and one screen",
+    super::report_notice(&format!(
+        "reduced on this host of {} cores to no camera and one screen",
         get_core_count()
     ));
     reduce_media(scenario)

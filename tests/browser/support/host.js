@@ -1,10 +1,11 @@
 /** @file The cores and the priority that the tests may use. */
 
 import { readFileSync } from "node:fs";
-import { availableParallelism } from "node:os";
+
+import { CORE_COUNT } from "./runner.js";
 
 /** A small host gets smaller pictures, because it runs the browsers and stations that in service have a computer each. */
-export const IS_SMALL_HOST = availableParallelism() < 8;
+export const IS_SMALL_HOST = CORE_COUNT < 8;
 
 /** Returns the indices of the cores on which this process may run. */
 export function listAllowedCores() {

@@ -9,6 +9,10 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { IS_SMALL_HOST, PRIORITY_WRAPPER } from "./host.js";
+import { reserveCores } from "./runner.js";
+
+/** The cores for a bus, its stations and their browsers, unless the test file has reserved more. */
+const MIN_CORE_COUNT = 4;
 
 export const LECTERN_PATH =
   process.env.LECTERN ?? fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
@@ -22,6 +26,7 @@ export class Network {
   #stationCount = 0;
 
   static async start(profile = "rain", busOptions = {}) {
+    reserveCores(MIN_CORE_COUNT);
     const network = new Network();
     process.once("exit", () => network.stop());
     execFileSync(LECTERN_PATH, ["keygen", network.#keyFile]);
