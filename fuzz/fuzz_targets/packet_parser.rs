@@ -2,11 +2,24 @@
 
 #![no_main]
 
+use lectern_types::{GrantId, Layer, LogId, Slot, TurnId};
 use lectern_wire::bundle::split_datagram;
 use lectern_wire::control::{Claim, Control, ShortGrantBody};
+use lectern_wire::lesson::literal::{Literal, find_release_literals};
+use lectern_wire::lesson::record::{Record, RecordContent};
 use lectern_wire::media::{AudioEntry, AudioHeader, Fragment, FrameHeader, PageTurn, SymbolBody};
 use lectern_wire::state::{Item, ItemKind, StateBody, StoredState};
-use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader};
+use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader, WireTime};
+
+const GRANT: GrantId = GrantId {
+    slot: Slot::ALL[0],
+    nonce: 0,
+};
+const LOG: LogId = TurnId {
+    grant: GRANT,
+    epoch: 0,
+}
+.get_log(Layer::Base);
 
 macro_rules! assert_round_trip {
     ($bytes:expr, $($format:ty),+) => {$(
@@ -55,10 +68,28 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         symbol.write(&mut body);
         assert_eq!(SymbolBody::parse(&body), Ok(symbol));
     }
-    if let Ok(entry) = AudioEntry::read(&mut Reader::new(bytes)) {
+    let (mut entries, mut previous) = (Reader::new(bytes), None);
+    while let Ok(entry) = AudioEntry::read(&mut entries, previous.as_ref()) {
         let mut body = Vec::new();
-        entry.write(&mut body);
-        assert_eq!(AudioEntry::read(&mut Reader::new(&body)), Ok(entry));
+        entry.write(&mut body, previous.as_ref());
+        let result = AudioEntry::read(&mut Reader::new(&body), previous.as_ref());
+        assert_eq!(result, Ok(entry));
+        previous = Some(entry);
+    }
+    if let [record_type @ 1.., content @ ..] = bytes {
+        // An unknown record gives any content the checksum that a known one needs.
+        let content = RecordContent::Unknown(*record_type, content.to_vec().into());
+        let capture_time = WireTime(0);
+        let parse = |record: &Record| Record::parse(LOG, 0, &record.encode(LOG, 0).into());
+        if let Ok((record, _)) = parse(&Record {
+            capture_time,
+            content,
+        }) {
+            assert_eq!(
+                parse(&record),
+                Ok((record.clone(), record.get_encoded_length()))
+            );
+        }
     }
     let mut fields = Reader::new(bytes);
     while let Ok(Some(_)) = fields.read_field() {}
@@ -66,5 +97,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         AudioHeader::read(&mut Reader::new(bytes)),
         Fragment::parse(bytes),
         FrameHeader::read(&mut Reader::new(bytes)),
+        Record::verify(LOG, 0, bytes),
+        find_release_literals(bytes).and_then(|mut reader| Literal::read(&mut reader)),
     );
 });

@@ -5,6 +5,7 @@
 mod config;
 mod echo_outliers;
 mod files;
+mod lesson;
 mod link_monitor;
 mod loss;
 mod slot_receiver;

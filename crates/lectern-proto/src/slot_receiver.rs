@@ -7,6 +7,10 @@ use lectern_session::FollowedGrant;
 use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
 use lectern_wire::WireTime;
+use lectern_wire::lesson::record::ClockSample;
+
+/// A sender's clock is not read later than this after its last packet, when it may be 2 s off.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(3600);
 
 /// The media receivers of one slot.
 #[derive(Default)]
@@ -107,6 +111,17 @@ impl SlotReceiver {
     pub(crate) fn get_max_delay(&self, grant: GrantId) -> Option<Duration> {
         let (current_grant, receiver) = self.current.as_ref()?;
         (*current_grant == grant).then(|| receiver.get_max_delay())
+    }
+
+    /// Returns the clocks of the slot's last two senders at `now`.
+    pub(crate) fn sample_clocks(&self, now: LocalTime) -> impl Iterator<Item = ClockSample> {
+        (self.current.iter().chain(&self.previous)).filter_map(move |(grant, receiver)| {
+            let time = receiver.read_sender_clock(now, MAX_CLOCK_AGE)?;
+            Some(ClockSample {
+                grant: *grant,
+                time,
+            })
+        })
     }
 
     pub(crate) fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {

@@ -2,6 +2,7 @@
 
 mod deck;
 mod files;
+mod lesson;
 mod playout;
 mod resumption;
 mod short_grants;
@@ -21,8 +22,9 @@ use lectern_types::{
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
 };
 use lectern_wire::control::{
-    ShortGrantBody, is_ending_release, is_outside_arbitration, is_user_release,
+    ShortGrantBody, is_ending_release, is_outside_arbitration, is_release, is_user_release,
 };
+use lectern_wire::lesson::literal::find_release_literals;
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -30,6 +32,7 @@ use rand_chacha::ChaCha20Rng;
 
 pub use self::deck::PageFrame;
 use self::files::FileSender;
+use self::lesson::Lesson;
 use self::resumption::GrantCounters;
 pub use self::resumption::{Checkpoint, CheckpointStore};
 use crate::StationConfig;
@@ -64,6 +67,7 @@ pub struct Station {
     file_sender: Option<Box<FileSender>>,
     /// `None` unless the driver stores files.
     received_file_packets: Option<Vec<Vec<u8>>>,
+    lesson: Lesson,
     uplink: Uplink,
     /// The slot rate that the encoders and the soft state were last given.
     usable_rate_kbps: u32,
@@ -95,6 +99,7 @@ impl Station {
             deck: Deck::default(),
             file_sender: None,
             received_file_packets: None,
+            lesson: Lesson::new(&config.name),
             key_rng: ChaCha20Rng::from_seed(rng.random()),
             short_grants: ShortGrants::new(config.media.slot_rate_kbps, now, rng.random()),
             opener: Opener::new(config.keys),
@@ -291,8 +296,12 @@ impl Station {
             .set_max_announcement_rate(self.state.get_announcement_rate_bps());
         let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
+        self.write_events(now);
         if let Some(packet) = &mut control_packet {
             self.handle_own_control_packet(now, packet);
+            if is_release(packet.kind, &packet.body) {
+                (self.lesson.events).add_end_to_release(packet.grant, &mut packet.body);
+            }
             self.state.record_arbitration_packet(now, packet.body.len());
         }
         let (grant, kind) = match control_packet.or_else(|| self.poll_short_grant_packet(now)) {
@@ -418,6 +427,9 @@ impl Station {
             }
         }
         self.propagate_changes(now);
+        if is_release(header.kind, body) {
+            (self.lesson).add_literals(header.grant, find_release_literals(body)?)?;
+        }
         if is_ending_release(header.kind, body) {
             self.state.handle_ending_release(now, header.grant);
         }
@@ -435,8 +447,12 @@ impl Station {
         let receiver =
             self.receivers[header.grant.slot.index()].select_receiver(self.playout_delay, followed);
         receiver.set_audio_lookahead(self.audio_lookahead);
+        receiver.set_log_entries_kept(self.lesson.is_stored());
         let cache_bytes = receiver.get_cache_bytes();
         let result = receiver.handle_packet(now, arrival_time, header, body);
+        for entry in receiver.take_log_entries() {
+            self.lesson.add_received_entry(header.grant, &entry);
+        }
         if receiver.get_cache_bytes() > cache_bytes {
             self.limit_page_cache();
         }
@@ -446,6 +462,7 @@ impl Station {
                 self.handle_state(now, arrival_time, header, StateBody::parse(body)?)
             }
             PacketKind::File => self.handle_file_packet(body),
+            PacketKind::Lesson => self.lesson.handle_packet(now, header.grant, body),
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
             _ => Ok(()),
         }
@@ -530,6 +547,7 @@ impl Station {
         self.floor.set_policy(now, self.state.get_floor_policy());
         if let Some(view) = self.state.poll_view() {
             self.update_submission_bodies(now);
+            self.lesson.events.handle_view(&view);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
         }
@@ -547,7 +565,7 @@ impl Station {
         };
         let held_grant = view.floor_status.grant();
         if held_grant != self.sender.as_ref().map(|(grant, _)| *grant) {
-            self.sender = held_grant.map(|grant| (grant, self.create_sender(now, grant)));
+            self.replace_sender(now, held_grant);
         }
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());
@@ -599,6 +617,13 @@ impl Station {
                 .set_channel_delay(followed.channel_delay);
         }
         sender.set_link_state(now, link);
+        // Events have no timer. A reduced-rate stream takes them only inside a burst.
+        if (self.has_pending_media || !permit.is_rate_reduced)
+            && let Some(body) = self.lesson.events.poll_body(now, link.rate_kbps)
+        {
+            self.body_buffer = body;
+            return Some((grant, PacketKind::Lesson));
+        }
         let state_time = self.state.get_next_send_time().max(now);
         if state_time <= sender.poll_send_horizon(now)
             && let Some(body) = self.state.poll_body(state_time)
@@ -609,11 +634,14 @@ impl Station {
         let is_file_behind =
             (self.file_sender.as_ref()).is_some_and(|files| files.outbox.is_behind());
         sender.set_file_state(is_file_ready, is_file_behind);
+        sender.set_lesson_body_bytes(self.lesson.repair_bodies.front().map(Vec::len));
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();
         if kind == Some(PacketKind::File) {
             self.body_buffer = self.file_sender.as_mut()?.outbox.take_packet(now)?;
+        } else if kind == Some(PacketKind::Lesson) {
+            self.body_buffer = self.lesson.repair_bodies.pop_front()?;
         }
         Some((grant, kind?))
     }

@@ -4,6 +4,8 @@
 mod deck;
 #[path = "station/foreign_key.rs"]
 mod foreign_key;
+#[path = "station/lesson.rs"]
+mod lesson;
 #[path = "station/restarts.rs"]
 mod restarts;
 #[path = "station/resumption.rs"]
@@ -39,6 +41,10 @@ struct Network {
 impl Network {
     /// Returns a network in which the lecturer presents a static screen.
     fn start_lecture() -> Self {
+        Self::start_stations(false)
+    }
+
+    fn start_stations(is_recorded: bool) -> Self {
         let now = LocalTime::default();
         let mut network = Self {
             now,
@@ -48,6 +54,9 @@ impl Network {
             in_flight: VecDeque::new(),
             is_listener_cut: false,
         };
+        if is_recorded {
+            network.stations.iter_mut().for_each(Station::enable_lesson);
+        }
         network.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
         network.run_command(LECTURER, Command::RequestPresenter);
         network.advance_ms(9000);

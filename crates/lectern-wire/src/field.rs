@@ -13,11 +13,28 @@ use crate::{ParseError, Reader};
 ///
 /// Panics if `value` has more than 62 bits.
 pub fn write_varint(body: &mut Vec<u8>, value: u64) {
-    let length_log2 = (0..4)
-        .find(|length_log2| value >> ((8 << length_log2) - 2) == 0)
-        .expect("a variable-length integer has at most 62 bits");
-    let length: usize = 1 << length_log2;
-    body.put_uint(length_log2 << (8 * length - 2) | value, length);
+    let length = get_varint_length(value);
+    body.put_uint(
+        u64::from(length.ilog2()) << (8 * length - 2) | value,
+        length,
+    );
+}
+
+/// Appends `value` in zigzag form: 0, -1, 1, -2 become the variable-length integers 0, 1, 2, 3.
+pub fn write_signed_varint(body: &mut Vec<u8>, value: i64) {
+    write_varint(body, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Returns the number of bytes that [`write_varint`] appends for `value`.
+///
+/// # Panics
+///
+/// Panics if `value` has more than 62 bits.
+pub fn get_varint_length(value: u64) -> usize {
+    [1, 2, 4, 8]
+        .into_iter()
+        .find(|length| value >> (8 * length - 2) == 0)
+        .expect("a variable-length integer has at most 62 bits")
 }
 
 /// Appends a field of `field_type` whose value is what `write_value` appends.
@@ -45,6 +62,13 @@ impl<'a> Reader<'a> {
                 value << 8 | u64::from(byte)
             }),
         )
+    }
+
+    /// Reads the output of [`write_signed_varint`].
+    #[inline]
+    pub fn read_signed_varint(&mut self) -> Result<i64, ParseError> {
+        let value = self.read_varint()? as i64;
+        Ok(value >> 1 ^ -(value & 1))
     }
 
     /// Reads the output of [`write_block`] and returns a reader of its content.

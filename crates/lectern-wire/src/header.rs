@@ -32,6 +32,8 @@ pub enum PacketKind {
     Screen,
     /// A file's descriptor or symbol.
     File,
+    /// The events of a lesson's logs, or their repair.
+    Lesson,
     /// A question, a withdrawal or an answer, in a turn of a free slot.
     Submission,
     /// A payload type that a later release defines. It is authenticated and then skipped.
@@ -43,7 +45,7 @@ impl PacketKind {
     pub const COUNT: usize = 28;
 
     /// Every defined kind, in order of payload type.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Claim,
         Self::Control,
         Self::State,
@@ -51,12 +53,13 @@ impl PacketKind {
         Self::Video,
         Self::Screen,
         Self::File,
+        Self::Lesson,
         Self::Submission,
     ];
 
     /// Returns whether packets of this kind count against the control budget.
     pub const fn is_control(self) -> bool {
-        self.media_kind().is_none() && !matches!(self, Self::File)
+        self.media_kind().is_none() && !matches!(self, Self::File | Self::Lesson)
     }
 
     /// Returns the stream that a media packet belongs to.
@@ -66,6 +69,7 @@ impl PacketKind {
             | Self::Control
             | Self::State
             | Self::File
+            | Self::Lesson
             | Self::Submission
             | Self::Unknown(_) => None,
             Self::Audio => Some(MediaKind::Audio),
@@ -84,6 +88,7 @@ impl PacketKind {
             Self::Video => 104,
             Self::Screen => 105,
             Self::File => 106,
+            Self::Lesson => 107,
             Self::Submission => FIRST_CONTENTION_PAYLOAD_TYPE,
             Self::Unknown(payload_type) => payload_type,
         }

@@ -10,7 +10,7 @@ use ring::hkdf::{HKDF_SHA256, Prk};
 use crate::Header;
 
 const KEY_BYTES: usize = 32;
-const SUBKEY_LABEL: &[u8] = b"lectern grant key 2";
+const SUBKEY_LABEL: &[u8] = b"lectern grant key 3";
 
 /// The secret that all stations of one network share.
 #[derive(Clone, PartialEq, Eq)]

@@ -9,6 +9,7 @@ pub mod field;
 pub mod file;
 mod header;
 mod key;
+pub mod lesson;
 pub mod media;
 mod opener;
 mod reader;
@@ -23,7 +24,7 @@ pub use reader::{ParseError, Reader};
 pub use sealer::Sealer;
 
 /// The packet format version that this release writes and reads.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 /// Length of the clear header.
 pub const HEADER_BYTES: usize = 25;
 /// Length of the authentication tag.

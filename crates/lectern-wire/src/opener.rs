@@ -64,7 +64,7 @@ impl Opener {
         let (header, body) = self.decrypt_packet(packet)?;
         if self
             .replay_filter
-            .accept_packet(&header, is_release(&header, body))
+            .accept_packet(&header, is_release(header.kind, body))
         {
             Ok((header, body))
         } else {

@@ -75,7 +75,7 @@ fn rejections_name_their_cause() {
     packet[12] += 4;
     assert_eq!(
         open_body(&mut opener, &packet),
-        Err(ParseError::Version(3).into())
+        Err(ParseError::Version(FORMAT_VERSION + 1).into())
     );
     packet.push(0);
     assert_eq!(open_body(&mut opener, &packet), Err(OpenError::Oversized));

@@ -87,22 +87,33 @@ fn audio_body_matches_its_vector_and_skips_unknown_fields() {
     let header = AudioHeader {
         codec: Codec::OPUS,
         max_delay: Duration::from_millis(275),
+        log_epoch: 1,
     };
     let entry = AudioEntry {
         index: FrameIndex(5),
         rtp_timestamp: 2400,
-        age: Duration::from_micros(10_300),
+        age_ticks: 927,
+        log_offset: 70_000,
         data: &[0xf8, 0xff, 0xfe],
     };
     let mut body = Vec::new();
     header.write(&mut body);
-    entry.write(&mut body);
+    let earlier = AudioEntry {
+        index: FrameIndex(4),
+        rtp_timestamp: 1920,
+        age_ticks: 1827,
+        log_offset: 69_978,
+        ..entry
+    };
+    entry.write(&mut body, None);
+    earlier.write(&mut body, Some(&entry));
     assert_eq!(body, read_vector("a maximum delay"));
 
-    body.splice(3..4, [3, 99, 1, 0]);
+    body.splice(4..5, [3, 99, 1, 0]);
     let mut reader = Reader::new(&body);
     assert_eq!(AudioHeader::read(&mut reader), Ok(header));
-    assert_eq!(AudioEntry::read(&mut reader), Ok(entry));
+    assert_eq!(AudioEntry::read(&mut reader, None), Ok(entry));
+    assert_eq!(AudioEntry::read(&mut reader, Some(&entry)), Ok(earlier));
 }
 
 #[test]
@@ -115,6 +126,11 @@ fn source_body_matches_its_vector_and_skips_unknown_fields() {
         reference_distance: 1,
         scene: SceneId(2),
         is_discardable: true,
+        log_position: lesson::LogPosition {
+            epoch: 1,
+            layer: Layer::Screen,
+            offset: 300,
+        },
     };
     let symbol = &header.encode_symbols(&[0, 0, 1, 0x41], SYMBOL_BYTES);
     let mut body = Vec::new();
@@ -126,7 +142,7 @@ fn source_body_matches_its_vector_and_skips_unknown_fields() {
     assert_eq!(body, read_vector("sequence number 258"));
 
     let mut frame = Fragment::parse(symbol).unwrap().payload.to_vec();
-    frame.splice(18..19, [3, 99, 1, 0]);
+    frame.splice(21..22, [3, 99, 1, 0]);
     let mut reader = Reader::new(&frame);
     assert_eq!(FrameHeader::read(&mut reader), Ok(header));
     assert_eq!(reader.read_remaining(), [0, 0, 1, 0x41]);

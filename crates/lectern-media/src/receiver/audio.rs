@@ -97,19 +97,20 @@ impl AudioPlayout {
         self.due_time = self.compute_due_time();
     }
 
-    pub fn add_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) {
+    /// Returns the frame's data if this is its first copy.
+    pub fn add_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) -> Option<Bytes> {
         let is_finished = |previous| get_distance(entry.index, previous) <= 0;
         if self.previous_index.is_some_and(is_finished) {
             let compare_index = |&index: &FrameIndex| get_distance(index, entry.index).cmp(&0);
-            if let Ok(position) = self.missing_indices.binary_search_by(compare_index) {
-                self.missing_indices.remove(position);
-                let frame = self.copy_entry(send_time, entry);
-                self.add_late_frame(frame);
-            }
-            return;
+            let position = self.missing_indices.binary_search_by(compare_index).ok()?;
+            self.missing_indices.remove(position);
+            let frame = self.copy_entry(send_time, entry);
+            let data = frame.data.clone();
+            self.add_late_frame(frame);
+            return Some(data);
         }
         if self.frames.len() == MAX_BUFFERED_FRAME_COUNT {
-            return;
+            return None;
         }
         // Without gaps, the distance from the first frame locates a repeat with no search.
         let offset = self
@@ -121,14 +122,15 @@ impl AudioPlayout {
             .get(offset as usize)
             .is_some_and(|frame| frame.index == entry.index)
         {
-            return;
+            return None;
         }
         let compare_index = |frame: &BufferedFrame| get_distance(frame.index, entry.index).cmp(&0);
-        if let Err(position) = self.frames.binary_search_by(compare_index) {
-            let frame = self.copy_entry(send_time, entry);
-            self.frames.insert(position, frame);
-            self.due_time = self.compute_due_time();
-        }
+        let position = self.frames.binary_search_by(compare_index).err()?;
+        let frame = self.copy_entry(send_time, entry);
+        let data = frame.data.clone();
+        self.frames.insert(position, frame);
+        self.due_time = self.compute_due_time();
+        Some(data)
     }
 
     fn copy_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) -> BufferedFrame {
@@ -136,7 +138,7 @@ impl AudioPlayout {
         data.extend_from_slice(entry.data);
         BufferedFrame {
             index: entry.index,
-            capture_time: send_time.subtract_age(entry.age),
+            capture_time: send_time.subtract_ticks(entry.age_ticks),
             rtp_timestamp: entry.rtp_timestamp,
             data: data.split().freeze(),
         }

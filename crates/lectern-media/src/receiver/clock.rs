@@ -43,6 +43,15 @@ impl SenderTime {
         Self(self.0 - i64::from((self.0 as u32).wrapping_sub(time.0)))
     }
 
+    /// Returns the instant `tick_count` earlier.
+    pub fn subtract_ticks(self, tick_count: u32) -> Self {
+        Self(self.0 - i64::from(tick_count))
+    }
+
+    pub fn to_wire_time(self) -> WireTime {
+        WireTime(self.0 as u32)
+    }
+
     /// Returns the instant at least `age` earlier.
     pub fn subtract_age(self, age: Duration) -> Self {
         Self(self.0 - (age.as_micros() as u64 * 9).div_ceil(100) as i64)
@@ -229,6 +238,13 @@ impl SenderClock {
         let jitter = self.get_jitter();
         self.max_delay.max(self.channel_delay + 2 * jitter)
             + self.get_uncertainty().min(MAX_SAMPLING_ERROR)
+    }
+
+    /// Returns the sender's clock at `now`, unless its newest packet is older than `max_age`.
+    pub fn read_clock(&self, now: LocalTime, max_age: Duration) -> Option<WireTime> {
+        let send_time = self.lowest.filter(|_| !self.is_provisional)?.send_time;
+        let age = now - self.convert_time(send_time);
+        (age <= max_age).then(|| send_time.add_duration(age).to_wire_time())
     }
 
     /// Converts an instant to this station's clock.

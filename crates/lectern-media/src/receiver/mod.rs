@@ -12,18 +12,21 @@ use std::time::Duration;
 
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder, encode_block_symbol};
 use lectern_types::{
-    FrameIndex, GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition,
+    FrameIndex, GrantId, Layer, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition,
 };
+use lectern_wire::lesson::LogPosition;
+use lectern_wire::lesson::record::{AudioFrame, Record, RecordContent};
 use lectern_wire::media::{
     AudioEntry, AudioHeader, Codec, ObjectHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
 use lectern_wire::{Header, ParseError, Reader, WireTime};
 
-use self::assembly::FrameAssembler;
+use self::assembly::{AssembledFrame, FrameAssembler};
 use self::audio::AudioPlayout;
 use self::clock::{SenderClock, SenderTime};
 use self::pages::PageReceiver;
 use self::picture::PicturePlayout;
+use crate::log::{EntryQueue, LogEntry, build_picture_content};
 
 /// Time by which a frame's nominal output precedes its deadline, to absorb host scheduling delay.
 const PLAYOUT_MARGIN: Duration = Duration::from_millis(35);
@@ -45,6 +48,7 @@ pub struct MediaReceiver {
     assemblers: [FrameAssembler; STREAM_COUNT],
     pictures: [PicturePlayout; STREAM_COUNT],
     pages: PageReceiver,
+    log_entries: EntryQueue,
 }
 
 impl MediaReceiver {
@@ -59,6 +63,7 @@ impl MediaReceiver {
             assemblers: std::array::from_fn(FrameAssembler::new),
             pictures: SYMBOL_STREAMS.map(|kind| PicturePlayout::new(grant, kind, playout_delay)),
             pages: PageReceiver::default(),
+            log_entries: EntryQueue::default(),
         }
     }
 
@@ -137,9 +142,10 @@ impl MediaReceiver {
             }
             self.clock.max_delay = audio_header.max_delay;
             self.audio.set_uncertainty(self.clock.get_uncertainty());
+            let mut previous = None;
             while !reader.is_empty() {
-                self.audio
-                    .add_entry(send_time, &AudioEntry::read(&mut reader)?);
+                let entry = AudioEntry::read(&mut reader, previous.as_ref())?;
+                self.add_audio_entry(send_time, audio_header, previous.insert(entry));
             }
             return Ok(());
         };
@@ -169,6 +175,24 @@ impl MediaReceiver {
             }
         }
         self.assemble_frames(send_time)
+    }
+
+    /// Sets whether records are kept for [`Self::take_log_entries`].
+    #[inline]
+    pub fn set_log_entries_kept(&mut self, is_kept: bool) {
+        self.log_entries.is_enabled = is_kept;
+    }
+
+    /// Returns the records of the frames that have become whole since the previous call, whether or
+    /// not they are output.
+    #[inline]
+    pub fn take_log_entries(&mut self) -> impl Iterator<Item = LogEntry> {
+        self.log_entries.take_entries()
+    }
+
+    /// Returns the sender's clock at `now`, unless its newest packet is older than `max_age`.
+    pub fn read_sender_clock(&self, now: LocalTime, max_age: Duration) -> Option<WireTime> {
+        self.clock.read_clock(now, max_age)
     }
 
     /// Returns the next frame that is due. Read `now` just before handing the frame over: an audio
@@ -313,10 +337,59 @@ impl MediaReceiver {
     }
 
     fn add_page_frame(&mut self, send_time: SenderTime) {
-        if let Some(frame) = self.pages.take_frame() {
+        if let Some((frame, is_preview)) = self.pages.take_frame() {
+            if !is_preview {
+                self.log_picture(send_time, MediaKind::Screen, &frame);
+            }
             let [_, screen] = &mut self.pictures;
             screen.add_frame(frame, send_time);
         }
+    }
+
+    #[inline]
+    fn add_audio_entry(
+        &mut self,
+        send_time: SenderTime,
+        header: AudioHeader,
+        entry: &AudioEntry<'_>,
+    ) {
+        let Some(data) = self.audio.add_entry(send_time, entry) else {
+            return;
+        };
+        self.log_entries.push_entry(|| {
+            let capture_time = send_time.subtract_ticks(entry.age_ticks);
+            Some(LogEntry {
+                position: LogPosition {
+                    epoch: header.log_epoch,
+                    layer: Layer::Base,
+                    offset: entry.log_offset,
+                },
+                record: Record {
+                    capture_time: capture_time.to_wire_time(),
+                    content: RecordContent::Audio(AudioFrame {
+                        index: entry.index,
+                        rtp_timestamp: entry.rtp_timestamp,
+                        data,
+                    }),
+                },
+                capture_time: self.clock.convert_time(capture_time),
+            })
+        });
+    }
+
+    fn log_picture(&mut self, send_time: SenderTime, kind: MediaKind, frame: &AssembledFrame) {
+        let header = &frame.header;
+        self.log_entries.push_entry(|| {
+            Some(LogEntry {
+                position: header.log_position,
+                record: Record {
+                    capture_time: header.capture_time,
+                    content: build_picture_content(kind, header, frame.page, &frame.data)?,
+                },
+                capture_time: (self.clock)
+                    .convert_time(send_time.unwrap_earlier(header.capture_time)),
+            })
+        });
     }
 
     fn record_window(&mut self, send_time: SenderTime, window: &Window) {
@@ -348,6 +421,7 @@ impl MediaReceiver {
         while let Some(id) = self.decoder.poll_symbol() {
             match self.assemblers[id.stream].add_symbol(&mut self.decoder, id.sequence, send_time) {
                 Some(frame) if frame.header.codec.to_picture_codec().is_some() => {
+                    self.log_picture(send_time, SYMBOL_STREAMS[id.stream], &frame);
                     self.pictures[id.stream].add_frame(frame, send_time)
                 }
                 Some(frame)

@@ -44,7 +44,8 @@ impl PageReceiver {
     }
 
     /// Returns the best frame of the newest turn that has a cached one, and drops the earlier turns.
-    pub fn take_frame(&mut self) -> Option<AssembledFrame> {
+    /// The second value is whether that frame is a preview.
+    pub fn take_frame(&mut self) -> Option<(AssembledFrame, bool)> {
         let mut turns = self.turns.iter().enumerate().rev();
         let (index, is_preview, data) = turns.find_map(|(index, PendingTurn { turn, .. })| {
             let full = self
@@ -67,7 +68,7 @@ impl PageReceiver {
             data: data.into(),
         };
         self.turns.drain(..index + usize::from(!is_preview));
-        Some(frame)
+        Some((frame, is_preview))
     }
 
     fn decrypt_frame(&self, Rendition { object_id, key }: Rendition) -> Option<Vec<u8>> {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lectern_types::{FrameIndex, InputFrame, LocalTime};
-use lectern_wire::SMALL_BODY_BYTES;
 use lectern_wire::media::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
+use lectern_wire::{SMALL_BODY_BYTES, WireTime};
 
 use crate::FrameError;
 
@@ -27,9 +27,16 @@ const COPY_TOLERANCES: [Duration; 3] = [
     Duration::from_millis(4),
 ];
 
+/// A frame's position in its stream and in the base log.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct AudioId {
+    pub index: FrameIndex,
+    pub log_offset: u64,
+}
+
 #[derive(Debug)]
 struct QueuedFrame {
-    index: FrameIndex,
+    id: AudioId,
     frame: InputFrame,
     /// The latest send time of each copy.
     copy_times: [LocalTime; COPY_TOLERANCES.len()],
@@ -41,23 +48,29 @@ struct QueuedFrame {
 #[derive(Default)]
 pub(super) struct AudioPacket {
     entries: Vec<u8>,
+    /// The last entry, without its data.
+    previous: Option<AudioEntry<'static>>,
 }
 
 impl AudioPacket {
     /// Adds a copy of `frame` and returns true, if it fits. Only a frame that fits no small packet
     /// gets a larger one.
-    pub fn add_frame(&mut self, now: LocalTime, index: FrameIndex, frame: &InputFrame) -> bool {
+    pub fn add_frame(&mut self, now: LocalTime, id: AudioId, frame: &InputFrame) -> bool {
         let entry = AudioEntry {
-            index,
+            index: id.index,
             rtp_timestamp: frame.rtp_timestamp,
-            age: now - frame.capture_time,
+            age_ticks: (WireTime::from(now).0).wrapping_sub(WireTime::from(frame.capture_time).0),
+            log_offset: id.log_offset,
             data: &frame.data,
         };
-        let has_room = self.entries.is_empty()
-            || AudioHeader::ENCODED_BYTES + self.entries.len() + entry.get_encoded_length()
-                <= SMALL_BODY_BYTES;
+        let previous_bytes = self.entries.len();
+        entry.write(&mut self.entries, self.previous.as_ref());
+        let has_room = previous_bytes == 0
+            || AudioHeader::MAX_ENCODED_BYTES + self.entries.len() <= SMALL_BODY_BYTES;
         if has_room {
-            entry.write(&mut self.entries);
+            self.previous = Some(AudioEntry { data: &[], ..entry });
+        } else {
+            self.entries.truncate(previous_bytes);
         }
         has_room
     }
@@ -83,7 +96,7 @@ impl AudioQueue {
     pub fn push_frame(
         &mut self,
         now: LocalTime,
-        index: FrameIndex,
+        id: AudioId,
         frame: InputFrame,
         send_deadline: LocalTime,
     ) -> Result<(), FrameError> {
@@ -94,7 +107,7 @@ impl AudioQueue {
         }
         let span = (send_deadline - ARRIVAL_MARGIN - now).min(MAX_REPEAT_SPAN);
         self.frames.push_back(QueuedFrame {
-            index,
+            id,
             frame,
             copy_times: [now, now + span / 2, now + span],
             sent_count: 0,
@@ -107,7 +120,7 @@ impl AudioQueue {
     pub fn add_copy(&mut self, now: LocalTime, send_deadline: LocalTime) {
         let last_time = (send_deadline - ARRIVAL_MARGIN).min(now + MAX_REPEAT_SPAN);
         let copy = self.frames.back().map(|newest| QueuedFrame {
-            index: newest.index,
+            id: newest.id,
             frame: newest.frame.clone(),
             copy_times: [now, now, last_time],
             sent_count: COPY_TOLERANCES.len() - 1,
@@ -177,7 +190,7 @@ impl AudioQueue {
             {
                 break;
             }
-            if is_due && packet.add_frame(now, queued.index, &queued.frame) {
+            if is_due && packet.add_frame(now, queued.id, &queued.frame) {
                 queued.sent_count += 1;
             }
         }
@@ -194,7 +207,7 @@ impl AudioQueue {
     ) -> bool {
         let mut packet = AudioPacket::default();
         for queued in self.frames.iter().rev() {
-            if !packet.add_frame(now, queued.index, &queued.frame) {
+            if !packet.add_frame(now, queued.id, &queued.frame) {
                 break;
             }
         }

@@ -31,6 +31,7 @@ pub struct MediaCounters {
     repair_seed: u16,
     scene: SceneId,
     screen: ScreenIdentity,
+    log_epoch: u16,
 }
 
 impl MediaSender {
@@ -42,6 +43,7 @@ impl MediaSender {
             repair_seed: self.repair_seed,
             scene: self.scene,
             screen: (self.restored_screen).unwrap_or(self.pages.get_position().into()),
+            log_epoch: self.log.epoch,
         }
     }
 
@@ -52,6 +54,7 @@ impl MediaSender {
         self.repair_seed = counters.repair_seed;
         self.scene = counters.scene;
         self.restored_screen = Some(counters.screen);
+        self.log.epoch = counters.log_epoch.wrapping_add(1);
     }
 
     /// Sets the scene of the next screen frame, which shows `page` if it is one, and returns whether

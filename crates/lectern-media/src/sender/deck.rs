@@ -1,12 +1,13 @@
 //! The part of a [`MediaSender`] that shows a deck's pages and sends the others ahead.
 
-use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind};
+use lectern_types::{FrameIndex, InputFrame, Layer, LocalTime, MediaKind};
 use lectern_wire::media::{Codec, FrameHeader};
 use lectern_wire::{PacketKind, WireTime};
 
 use super::pages::ObjectSelection;
 use super::repair::RepairWindow;
 use super::{MediaSender, SCREEN, VIDEO};
+use crate::log::build_picture_content;
 use crate::{Deck, FrameError};
 
 /// The share of the idle packets that repair video alone, for a station that lacks video and pages.
@@ -45,12 +46,24 @@ impl MediaSender {
             scene: self.scene,
             // Receivers may have either of the two frames.
             is_discardable: true,
+            log_position: self.log.get_end(Layer::Base),
         };
         let (screen, content) = (&mut self.streams[SCREEN], turn.to_bytes().into());
         // Unsent frames would only delay the page.
         screen.clear();
         screen.push_frame(now, header, content, None, capture_time, now)?;
         screen.frames[0].sent_count = 1;
+        let full_header = FrameHeader {
+            codec: Codec::H264,
+            ..header
+        };
+        let full_data = &frames[frames.len() - 1].data;
+        let page = Some(turn.position);
+        if let Some(content) =
+            build_picture_content(MediaKind::Screen, &full_header, page, full_data)
+        {
+            self.log.append_record(Layer::Base, capture_time, content);
+        }
         self.pages.show_page(now, deck, self.packet_interval);
         Ok((0..).map(get_index).zip(frames).collect())
     }

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lectern_types::{FrameIndex, InputFrame, LocalTime};
+use lectern_types::{InputFrame, LocalTime};
 use lectern_wire::media::AudioHeader;
 
-use super::audio::AudioPacket;
+use super::audio::{AudioId, AudioPacket};
 
 /// The playout delay at which a listener can play every late copy.
 const STORM_PLAYOUT_DELAY: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const MAX_LATENESS: Duration = Duration::from_millis(150);
 
 #[derive(Debug)]
 struct LateCopy {
-    index: FrameIndex,
+    id: AudioId,
     frame: InputFrame,
     deadline: LocalTime,
 }
@@ -41,7 +41,7 @@ impl LateAudioQueue {
     pub fn push_frame(
         &mut self,
         now: LocalTime,
-        index: FrameIndex,
+        id: AudioId,
         frame: InputFrame,
         send_deadline: LocalTime,
         channel_delay: Duration,
@@ -60,7 +60,7 @@ impl LateAudioQueue {
             self.copies.insert(
                 earlier_count,
                 LateCopy {
-                    index,
+                    id,
                     frame: frame.clone(),
                     deadline,
                 },
@@ -83,7 +83,7 @@ impl LateAudioQueue {
     ) -> bool {
         let mut packet = AudioPacket::default();
         let mut add_copy = |copy: &mut LateCopy| {
-            copy.deadline <= now + MAX_LEAD_TIME && packet.add_frame(now, copy.index, &copy.frame)
+            copy.deadline <= now + MAX_LEAD_TIME && packet.add_frame(now, copy.id, &copy.frame)
         };
         while self.copies.pop_front_if(&mut add_copy).is_some() {}
         packet.write(header, body)

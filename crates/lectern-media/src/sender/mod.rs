@@ -8,6 +8,7 @@ mod file_share;
 mod frame;
 mod idle_repair;
 mod late_audio;
+mod lesson_share;
 mod pages;
 mod plan;
 mod recovery;
@@ -25,19 +26,22 @@ use std::time::Duration;
 
 use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::{DEFAULT_PLAYOUT_DELAY, LIP_SYNC_LIMIT};
-use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
+use lectern_types::{ContentClass, FrameIndex, InputFrame, Layer, LocalTime, MediaKind, SceneId};
+use lectern_wire::lesson::record::{AudioFrame, RecordContent};
 use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
 
 use self::adaptation::compute_packet_interval;
-use self::audio::AudioQueue;
+use self::audio::{AudioId, AudioQueue};
 pub use self::counters::MediaCounters;
 use self::counters::ScreenIdentity;
 use self::late_audio::LateAudioQueue;
+use self::lesson_share::LessonShare;
 use self::pages::PageScheduler;
 use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
 use self::screen_class::ScreenClassifier;
 use self::stream::StreamQueue;
 use self::video_limit::VideoLimit;
+use crate::log::{LogWriter, build_picture_content};
 use crate::loss_model::LossModel;
 use crate::{FrameError, LinkState, MediaConfig};
 
@@ -60,6 +64,8 @@ type Streams = [StreamQueue; STREAM_COUNT];
 /// Turns the frames of one grant into packet bodies, and fills idle capacity with repair.
 #[derive(Debug)]
 pub struct MediaSender {
+    /// The turn's logs. Each frame that is accepted becomes a record, and the caller adds the events.
+    pub log: LogWriter,
     playout_delay: Duration,
     configured_rate_kbps: u32,
     /// Applies while the slot is slower than `configured_rate_kbps`.
@@ -91,6 +97,7 @@ pub struct MediaSender {
     is_file_behind: bool,
     /// Counts the packets of which a file gets a share.
     idle_packet_count: u32,
+    lesson_share: LessonShare,
 }
 
 impl MediaSender {
@@ -98,6 +105,7 @@ impl MediaSender {
     /// high 32 bits its first symbol sequence number.
     pub fn new(config: &MediaConfig, now: LocalTime, seed: u64) -> Self {
         Self {
+            log: LogWriter::default(),
             playout_delay: config.playout_delay,
             configured_rate_kbps: config.slot_rate_kbps,
             video_limit: None,
@@ -121,6 +129,7 @@ impl MediaSender {
             is_file_ready: false,
             is_file_behind: false,
             idle_packet_count: 0,
+            lesson_share: LessonShare::new(now),
         }
     }
 
@@ -167,8 +176,17 @@ impl MediaSender {
         };
         match kind {
             MediaKind::Audio => {
+                let log_offset = self.log.get_end(Layer::Base).offset;
+                let id = AudioId { index, log_offset };
                 self.audio
-                    .push_frame(now, index, frame.clone(), first_deadline)?;
+                    .push_frame(now, id, frame.clone(), first_deadline)?;
+                let content = RecordContent::Audio(AudioFrame {
+                    index,
+                    rtp_timestamp: frame.rtp_timestamp,
+                    data: frame.data.clone(),
+                });
+                self.log
+                    .append_record(Layer::Base, frame.capture_time, content);
                 if self.reduced_rate.is_none() {
                     if self.link.echo_loss_rate > COLLISION_LOSS_RATE {
                         self.audio.add_intermediate_copies();
@@ -176,8 +194,7 @@ impl MediaSender {
                     if first_deadline < deadline {
                         self.audio.add_copy(now, deadline);
                     }
-                    self.late_audio
-                        .push_frame(now, index, frame, deadline, delay);
+                    self.late_audio.push_frame(now, id, frame, deadline, delay);
                 }
                 Ok(())
             }
@@ -203,12 +220,17 @@ impl MediaSender {
             reference_distance: frame.reference_distance,
             scene: SceneId::default(),
             is_discardable: frame.is_discardable,
+            log_position: self.log.get_end(Layer::Camera),
         };
         let mut content_class = None;
         if stream == SCREEN {
             self.update_scene(frame.is_scene_change, None);
             header.scene = self.scene;
             content_class = self.classifier.classify_frame(now, frame);
+            header.log_position = self.log.get_end(match content_class {
+                Some(ContentClass::Moving) => Layer::Screen,
+                Some(ContentClass::Still) | None => Layer::Base,
+            });
         }
         if stream == VIDEO
             && let Some(limit) = &mut self.video_limit
@@ -226,6 +248,12 @@ impl MediaSender {
             frame.capture_time,
             deadline,
         )?;
+        if let Some(content) =
+            build_picture_content(SYMBOL_STREAMS[stream], &header, None, &frame.data)
+        {
+            self.log
+                .append_record(header.log_position.layer, frame.capture_time, content);
+        }
         let index = self.streams[stream].frames.len() - 1;
         self.streams[stream].frames[index].change_time =
             frame.change_age.map(|age| frame.capture_time - age);

@@ -18,7 +18,7 @@ impl MediaSender {
     /// the packet the send time `now`. It always yields a packet while video or a screen is active,
     /// unless the rate is reduced.
     ///
-    /// For [`PacketKind::File`] it appends nothing, and the caller supplies the body.
+    /// For [`PacketKind::File`] and [`PacketKind::Lesson`] it appends nothing, and the caller supplies the body.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
         let audio_due_time = self.update_burst(now).unwrap_or(now);
         if self
@@ -44,6 +44,7 @@ impl MediaSender {
         AudioHeader {
             codec: Codec::OPUS,
             max_delay: self.link.estimate.get_max_delay(),
+            log_epoch: self.log.epoch,
         }
     }
 
@@ -106,6 +107,7 @@ impl MediaSender {
                     .write_packet(now, self.get_audio_header(), body);
                 return is_written.then_some(PacketKind::Audio);
             }
+            Work::Idle if self.take_lesson_share(now) => return Some(PacketKind::Lesson),
             Work::Idle if self.take_file_share(now) => return Some(PacketKind::File),
             Work::Idle if self.needs_audio_for_probes() => {
                 let is_written =

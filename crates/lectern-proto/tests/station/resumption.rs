@@ -6,7 +6,7 @@ const PAGE_BYTES: usize = 5000;
 
 impl Network {
     /// Replaces the lecturer by a process of `seed` that finds the checkpoint.
-    fn restart_lecturer(&mut self, seed: u8) {
+    pub(super) fn restart_lecturer(&mut self, seed: u8) {
         let (station, mut checkpoint) = (&mut self.stations[LECTURER], None);
         station.update_checkpoint(self.now, &mut checkpoint);
         *station = Station::new(
@@ -19,7 +19,7 @@ impl Network {
         }
     }
 
-    fn request_roles(&mut self) {
+    pub(super) fn request_roles(&mut self) {
         self.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
         self.run_command(LECTURER, Command::RequestPresenter);
     }

@@ -107,8 +107,15 @@ impl Driver {
         self.flush_output();
         if self.next_health_check_time <= now {
             self.next_health_check_time = now + HEALTH_CHECK_INTERVAL;
+            self.update_unix_time();
             self.check_health(now);
         }
+    }
+
+    fn update_unix_time(&mut self) {
+        let unix_time_ms = crate::clock::read_wall_clock() as u64 / 1000;
+        self.station
+            .set_unix_time(self.clock.read_time(), unix_time_ms);
     }
 
     /// Delivers the due events and sends the due packets.
@@ -282,6 +289,7 @@ impl Driver {
 
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
         self.reseed_station();
+        self.update_unix_time();
         if let Command::SetPlayoutDelay(playout_delay) = command {
             self.station
                 .handle_command(self.clock.read_time(), command)?;

@@ -20,7 +20,7 @@ pub use short_grant::{
 };
 pub use table::{RelayedGrant, TableEntry};
 
-use crate::{Header, PacketKind, ParseError, Reader};
+use crate::{PacketKind, ParseError, Reader};
 
 const RELEASE_TYPE: u8 = 0;
 const ANNOUNCEMENT_TYPE: u8 = 1;
@@ -70,9 +70,9 @@ impl<'a> Control<'a> {
     }
 }
 
-/// Returns whether the packet is a [`Control::Release`].
-pub fn is_release(header: &Header, body: &[u8]) -> bool {
-    header.kind == PacketKind::Control && body.first() == Some(&RELEASE_TYPE)
+/// Returns whether a packet of `kind` is a [`Control::Release`].
+pub fn is_release(kind: PacketKind, body: &[u8]) -> bool {
+    kind == PacketKind::Control && body.first() == Some(&RELEASE_TYPE)
 }
 
 /// Returns whether a packet of `kind` is a [`Control::Release`] that its user asked for.

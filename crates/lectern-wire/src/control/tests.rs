@@ -7,7 +7,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 use super::*;
-use crate::{HEADER_BYTES, TAG_BYTES, WireTime};
+use crate::{HEADER_BYTES, Header, TAG_BYTES, WireTime};
 
 fn build_full_announcement(name: &str) -> Control<'_> {
     let description = GrantDescription {
@@ -204,24 +204,11 @@ fn name_above_the_limit_is_rejected() {
 
 #[test]
 fn only_a_control_packet_with_the_release_body_is_a_release() {
-    let header = Header {
-        kind: PacketKind::Control,
-        grant: GrantId {
-            slot: Slot::ALL[0],
-            nonce: 10,
-        },
-        source_id: SourceId(0),
-        sequence: 0,
-        send_time: WireTime(0),
-    };
     let release = Control::Release.to_bytes();
-    assert!(is_release(&header, &release));
-    assert!(!is_release(
-        &header,
-        &build_full_announcement("a").to_bytes()
-    ));
-    let kind = PacketKind::Audio;
-    assert!(!is_release(&Header { kind, ..header }, &release));
+    assert!(is_release(PacketKind::Control, &release));
+    let announcement = build_full_announcement("a").to_bytes();
+    assert!(!is_release(PacketKind::Control, &announcement));
+    assert!(!is_release(PacketKind::Audio, &release));
 }
 
 proptest! {

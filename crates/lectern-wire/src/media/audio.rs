@@ -1,4 +1,4 @@
-//! The body of an audio packet: a header and a series of self-contained entries.
+//! The body of an audio packet: a header and a series of whole frames.
 
 use std::time::Duration;
 
@@ -6,15 +6,16 @@ use bytes::BufMut;
 use lectern_types::FrameIndex;
 
 use super::Codec;
-use crate::field::write_block;
+use crate::field::{write_block, write_signed_varint, write_varint};
+use crate::lesson::{LogPosition, MAX_LOG_BYTES};
 use crate::{MAX_BODY_BYTES, ParseError, Reader};
 
-const ENTRY_HEADER_BYTES: usize = 12;
-const AGE_UNIT: Duration = Duration::from_micros(100);
+/// In the first entry: the index, the timestamp, and the longest age, log offset and length.
+const MAX_ENTRY_HEADER_BYTES: usize = 4 + 4 + 8 + 8 + 2;
 
 /// Largest Opus packet that fits one audio packet.
 pub const MAX_AUDIO_FRAME_BYTES: usize =
-    MAX_BODY_BYTES - AudioHeader::ENCODED_BYTES - ENTRY_HEADER_BYTES;
+    MAX_BODY_BYTES - AudioHeader::MAX_ENCODED_BYTES - MAX_ENTRY_HEADER_BYTES;
 
 /// The start of an audio body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,19 +24,26 @@ pub struct AudioHeader {
     pub codec: Codec,
     /// An upper bound of the channel delay with jitter. It is written rounded up to 1 ms.
     pub max_delay: Duration,
+    /// The epoch of the base log that has the entries' records.
+    pub log_epoch: u16,
 }
 
 impl AudioHeader {
-    /// The number of bytes that [`Self::write`] appends.
-    pub const ENCODED_BYTES: usize = 4;
+    /// The most bytes that [`Self::write`] appends.
+    pub const MAX_ENCODED_BYTES: usize = 8;
 
     /// Reads the start of a body.
     #[inline]
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
         let codec = Codec(reader.read_u8()?);
         let max_delay = Duration::from_millis(reader.read_u16()?.into());
+        let log_epoch = LogPosition::read_epoch(reader)?;
         let _unknown_fields = reader.read_block()?;
-        Ok(Self { codec, max_delay })
+        Ok(Self {
+            codec,
+            max_delay,
+            log_epoch,
+        })
     }
 
     /// Appends the header to `body`.
@@ -43,6 +51,7 @@ impl AudioHeader {
         let delay_ms = self.max_delay.as_micros().div_ceil(1000);
         body.put_u8(self.codec.0);
         body.put_u16(delay_ms.try_into().unwrap_or(u16::MAX));
+        write_varint(body, self.log_epoch.into());
         write_block(body, |_fields| {});
     }
 }
@@ -54,40 +63,77 @@ pub struct AudioEntry<'a> {
     pub index: FrameIndex,
     /// The source's 48 kHz timestamp.
     pub rtp_timestamp: u32,
-    /// Time from capture to the packet's send time. It is written rounded up to 0.1 ms and
-    /// saturates at 6.5535 s.
-    pub age: Duration,
+    /// The packet's send time minus the capture time, in 90 kHz ticks. It is exact, so every copy
+    /// gives the same record.
+    pub age_ticks: u32,
+    /// The offset of the frame's record in the base log.
+    pub log_offset: u64,
     /// One Opus packet of at most [`MAX_AUDIO_FRAME_BYTES`].
     pub data: &'a [u8],
 }
 
 impl<'a> AudioEntry<'a> {
-    /// Reads the next entry of a body.
+    /// Reads the entry of a body that follows `previous`, or its first.
     #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
+    pub fn read(
+        reader: &mut Reader<'a>,
+        previous: Option<&AudioEntry<'_>>,
+    ) -> Result<Self, ParseError> {
+        let [index, rtp_timestamp, age_ticks, log_offset] = match previous {
+            None => [
+                reader.read_u32()?.into(),
+                reader.read_u32()?.into(),
+                reader.read_varint()?,
+                reader.read_varint()?,
+            ],
+            Some(previous) => {
+                let mut numbers = previous.list_numbers();
+                for number in &mut numbers {
+                    *number = number.wrapping_add_signed(reader.read_signed_varint()?);
+                }
+                numbers
+            }
+        };
+        if log_offset >= MAX_LOG_BYTES {
+            return Err(ParseError::Invalid("log offset"));
+        }
         Ok(Self {
-            index: FrameIndex(reader.read_u32()?),
-            rtp_timestamp: reader.read_u32()?,
-            age: AGE_UNIT * reader.read_u16()?.into(),
-            data: {
-                let length = reader.read_u16()?;
-                reader.read_bytes(length.into())?
-            },
+            index: FrameIndex(index as u32),
+            rtp_timestamp: rtp_timestamp as u32,
+            age_ticks: age_ticks as u32,
+            log_offset,
+            data: reader.read_block()?.read_remaining(),
         })
     }
 
-    /// Returns the number of bytes that [`Self::write`] appends.
-    pub fn get_encoded_length(&self) -> usize {
-        ENTRY_HEADER_BYTES + self.data.len()
+    /// Appends the entry to `body`, after `previous` or as its first.
+    pub fn write(&self, body: &mut Vec<u8>, previous: Option<&AudioEntry<'_>>) {
+        match previous {
+            None => {
+                body.put_u32(self.index.0);
+                body.put_u32(self.rtp_timestamp);
+                write_varint(body, self.age_ticks.into());
+                write_varint(body, self.log_offset);
+            }
+            Some(previous) => {
+                for (number, previous) in
+                    self.list_numbers().into_iter().zip(previous.list_numbers())
+                {
+                    write_signed_varint(body, number.wrapping_sub(previous) as i64);
+                }
+            }
+        }
+        write_varint(body, self.data.len() as u64);
+        body.put_slice(self.data);
     }
 
-    /// Appends the entry to `body`.
-    pub fn write(&self, body: &mut Vec<u8>) {
-        let age_units = self.age.as_micros().div_ceil(AGE_UNIT.as_micros());
-        body.put_u32(self.index.0);
-        body.put_u32(self.rtp_timestamp);
-        body.put_u16(age_units.try_into().unwrap_or(u16::MAX));
-        body.put_u16(self.data.len() as u16);
-        body.put_slice(self.data);
+    #[inline]
+    fn list_numbers(&self) -> [u64; 4] {
+        [
+            self.index.0.into(),
+            self.rtp_timestamp.into(),
+            self.age_ticks.into(),
+            self.log_offset,
+        ]
     }
 }

@@ -5,6 +5,7 @@ use lectern_types::{FrameIndex, SceneId};
 
 use super::Codec;
 use crate::field::write_block;
+use crate::lesson::LogPosition;
 use crate::{ParseError, Reader, WireTime};
 
 const FRAGMENT_HEADER_BYTES: usize = 4;
@@ -60,6 +61,8 @@ pub struct FrameHeader {
     pub scene: SceneId,
     /// Whether no later frame depends on this one.
     pub is_discardable: bool,
+    /// Where the frame's record is. That of a page turn has the page's full frame.
+    pub log_position: LogPosition,
 }
 
 impl FrameHeader {
@@ -73,6 +76,7 @@ impl FrameHeader {
             reference_distance: reader.read_u16()?,
             scene: SceneId(reader.read_u16()?),
             is_discardable: reader.read_u8()? & DISCARDABLE_FLAG != 0,
+            log_position: LogPosition::read(reader)?,
         };
         let _unknown_fields = reader.read_block()?;
         Ok(header)
@@ -94,6 +98,7 @@ impl FrameHeader {
         content.put_u16(self.reference_distance);
         content.put_u16(self.scene.0);
         content.put_u8(u8::from(self.is_discardable) * DISCARDABLE_FLAG);
+        self.log_position.write(&mut content);
         write_block(&mut content, |_fields| {});
         content.put_slice(access_unit);
 

@@ -14,6 +14,7 @@ pub use codec::Codec;
 pub use frame::{Fragment, FrameHeader};
 pub use object::{MAX_OBJECT_BYTES, ObjectHeader, ObjectId};
 pub use page::{MAX_PAGE_COUNT, PageKey, PageTurn, Rendition};
+pub(crate) use page::{read_page_position, write_page_position};
 pub use symbol::{
     MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, MAX_SOURCE_PACKET_BYTES, SMALL_SYMBOL_BYTES,
     SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window, WindowRange,

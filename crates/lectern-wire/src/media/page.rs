@@ -84,14 +84,7 @@ impl PageTurn {
     /// Parses a frame's content.
     pub fn parse(content: &[u8]) -> Result<Self, ParseError> {
         let mut reader = Reader::new(content);
-        let position = PagePosition {
-            deck_id: reader.read_u32()?,
-            page_index: reader.read_u16()?.into(),
-            page_count: reader.read_u16()?.into(),
-        };
-        if position.page_index >= position.page_count {
-            return Err(ParseError::Invalid("page index"));
-        }
+        let position = read_page_position(&mut reader)?;
         let full = Rendition::read(&mut reader)?;
         let preview = (!reader.is_empty()).then(|| Rendition::read(&mut reader));
         Ok(Self {
@@ -104,13 +97,29 @@ impl PageTurn {
     /// Returns a frame's content.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut content = Vec::new();
-        content.put_u32(self.position.deck_id);
-        content.put_u16(self.position.page_index as u16);
-        content.put_u16(self.position.page_count as u16);
+        write_page_position(&mut content, self.position);
         for rendition in [self.full].into_iter().chain(self.preview) {
             content.put_u32(rendition.object_id.0);
             content.put_slice(&rendition.key.0);
         }
         content
     }
+}
+
+pub(crate) fn read_page_position(reader: &mut Reader<'_>) -> Result<PagePosition, ParseError> {
+    let position = PagePosition {
+        deck_id: reader.read_u32()?,
+        page_index: reader.read_u16()?.into(),
+        page_count: reader.read_u16()?.into(),
+    };
+    if position.page_index >= position.page_count {
+        return Err(ParseError::Invalid("page index"));
+    }
+    Ok(position)
+}
+
+pub(crate) fn write_page_position(bytes: &mut Vec<u8>, position: PagePosition) {
+    bytes.put_u32(position.deck_id);
+    bytes.put_u16(position.page_index as u16);
+    bytes.put_u16(position.page_count as u16);
 }

@@ -1,11 +1,10 @@
-use std::time::Duration;
-
-use lectern_types::{FrameIndex, SceneId};
+use lectern_types::{FrameIndex, Layer, SceneId};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::*;
+use crate::lesson::{LogPosition, MAX_LOG_BYTES};
 use crate::{MAX_BODY_BYTES, Reader, WireTime};
 
 proptest! {
@@ -40,6 +39,7 @@ proptest! {
     #[test]
     fn frame_round_trips_through_padded_symbols(
         fields: (u32, u32, u32, u16, u16, bool),
+        (epoch, layer_index, offset) in (any::<u16>(), 0..Layer::ALL.len(), 0..MAX_LOG_BYTES),
         access_unit in vec(any::<u8>(), 0..5000),
     ) {
         let header = FrameHeader {
@@ -50,6 +50,7 @@ proptest! {
             reference_distance: fields.3,
             scene: SceneId(fields.4),
             is_discardable: fields.5,
+            log_position: LogPosition { epoch, layer: Layer::ALL[layer_index], offset },
         };
         let mut symbols = header.encode_symbols(&access_unit, SYMBOL_BYTES);
         symbols.resize(symbols.len().next_multiple_of(SYMBOL_BYTES), 0);
@@ -66,20 +67,22 @@ proptest! {
     }
 
     #[test]
-    fn audio_entry_round_trips_with_its_age_rounded_up(
-        index: u32,
-        rtp_timestamp: u32,
-        age_micros in 0..6_000_000_u64,
+    fn audio_entries_round_trip_and_the_first_fits_a_packet(
+        numbers in vec((any::<[u32; 3]>(), 0..MAX_LOG_BYTES), 1..4),
         data in vec(any::<u8>(), 0..=MAX_AUDIO_FRAME_BYTES),
     ) {
-        let age = Duration::from_micros(age_micros);
-        let entry = AudioEntry { index: FrameIndex(index), rtp_timestamp, age, data: &data };
-        let mut body = Vec::new();
-        entry.write(&mut body);
-        assert_eq!(body.len(), entry.get_encoded_length());
-        let age = Duration::from_micros(age_micros.next_multiple_of(100));
-        assert_eq!(AudioEntry::read(&mut Reader::new(&body)), Ok(AudioEntry { age, ..entry }));
-        assert!(AudioEntry::read(&mut Reader::new(&body[..body.len() - 1])).is_err());
+        let mut previous = None;
+        for ([index, rtp_timestamp, age_ticks], log_offset) in numbers {
+            let index = FrameIndex(index);
+            let entry = AudioEntry { index, rtp_timestamp, age_ticks, log_offset, data: &data };
+            let mut body = Vec::new();
+            entry.write(&mut body, previous.as_ref());
+            assert!(previous.is_some() || AudioHeader::MAX_ENCODED_BYTES + body.len() <= MAX_BODY_BYTES);
+            assert_eq!(AudioEntry::read(&mut Reader::new(&body), previous.as_ref()), Ok(entry));
+            let mut truncated = Reader::new(&body[..body.len() - 1]);
+            assert!(AudioEntry::read(&mut truncated, previous.as_ref()).is_err());
+            previous = Some(entry);
+        }
     }
 }
 

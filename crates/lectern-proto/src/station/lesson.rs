@@ -1,0 +1,211 @@
+//! Connects a station to the lesson's logs: the bytes that it captures and receives, and the
+//! repair packets that it sends.
+//!
+//! The driver stores and repairs the logs on another thread. The station only queues bytes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lectern_media::{LogEntry, MediaSender};
+use lectern_types::{
+    ChunkOrigin, GrantId, LessonInput, LocalTime, LogChunk, PresenterStatus, RepairDemand,
+};
+use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
+use lectern_wire::{MAX_BODY_BYTES, ParseError, Reader, SMALL_BODY_BYTES};
+
+use super::Station;
+use crate::lesson::EventWriter;
+
+/// The inputs that wait for the driver, about 4 s of a full channel. Later ones leave a gap.
+const MAX_INPUT_COUNT: usize = 8192;
+/// The repair bodies that wait for the slot: 50 ms of a whole one.
+const MAX_REPAIR_BODY_COUNT: usize = 24;
+/// How long after a repair packet its sender is taken to be recording.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A station's part in the lesson.
+#[derive(Debug)]
+pub(super) struct Lesson {
+    pub events: EventWriter,
+    /// `None` unless the driver stores lessons.
+    inputs: Option<VecDeque<LessonInput>>,
+    pub repair_bodies: VecDeque<Vec<u8>>,
+    /// When the newest repair packet arrived.
+    repair_time: Option<LocalTime>,
+}
+
+impl Lesson {
+    pub fn new(name: &str) -> Self {
+        Self {
+            events: EventWriter::new(name),
+            inputs: None,
+            repair_bodies: VecDeque::new(),
+            repair_time: None,
+        }
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.inputs.is_some()
+    }
+
+    fn push_input(&mut self, build_input: impl FnOnce() -> LessonInput) {
+        if let Some(inputs) = &mut self.inputs
+            && inputs.len() < MAX_INPUT_COUNT
+        {
+            inputs.push_back(build_input());
+        }
+    }
+
+    fn push_entry(&mut self, grant: GrantId, entry: &LogEntry, origin: ChunkOrigin) {
+        let (log, offset) = (entry.position.get_log(grant), entry.position.offset);
+        self.push_input(|| {
+            LessonInput::Chunk(LogChunk {
+                log,
+                offset,
+                bytes: entry.record.encode(log, offset).into(),
+                origin,
+            })
+        });
+    }
+
+    /// Passes on the records that the own `sender` has appended since the previous call.
+    fn collect_captured_entries(&mut self, grant: GrantId, sender: &mut MediaSender) {
+        for entry in sender.log.take_entries() {
+            self.push_entry(grant, &entry, ChunkOrigin::Captured);
+        }
+    }
+
+    /// Passes on the record of a frame that arrived from `grant`.
+    pub fn add_received_entry(&mut self, grant: GrantId, entry: &LogEntry) {
+        let local_capture_time = Some(entry.capture_time);
+        self.push_entry(grant, entry, ChunkOrigin::Received { local_capture_time });
+    }
+
+    /// Passes on the series of literals in `reader`.
+    pub fn add_literals(
+        &mut self,
+        grant: GrantId,
+        mut reader: Reader<'_>,
+    ) -> Result<(), ParseError> {
+        while !reader.is_empty() {
+            let literal = Literal::read(&mut reader)?;
+            self.push_input(|| {
+                LessonInput::Chunk(LogChunk {
+                    log: literal.position.get_log(grant),
+                    offset: literal.position.offset,
+                    bytes: Bytes::copy_from_slice(literal.bytes),
+                    origin: ChunkOrigin::Received {
+                        local_capture_time: None,
+                    },
+                })
+            });
+        }
+        Ok(())
+    }
+
+    /// Handles the body of a lesson packet of a followed `grant`.
+    pub fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        grant: GrantId,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        let mut reader = Reader::new(body);
+        if reader.read_u8()? == LITERAL_BODY_TYPE {
+            return self.add_literals(grant, reader);
+        }
+        self.repair_time = Some(now);
+        self.push_input(|| LessonInput::Packet {
+            grant,
+            body: Bytes::copy_from_slice(body),
+        });
+        Ok(())
+    }
+}
+
+impl Station {
+    /// Makes the station keep the bytes of the lesson's logs for [`Self::poll_lesson_input`].
+    /// Call it before any other input.
+    pub fn enable_lesson(&mut self) {
+        self.lesson.inputs.get_or_insert_default();
+    }
+
+    /// Sets the wall clock that dates the own turns in the lesson. It orders nothing.
+    pub fn set_unix_time(&mut self, now: LocalTime, unix_time_ms: u64) {
+        self.lesson.events.set_unix_time(now, unix_time_ms);
+    }
+
+    /// Returns the next bytes of a log or repair packet. The driver calls it after
+    /// [`Self::update_checkpoint`], so that no later process uses the epoch of stored bytes.
+    pub fn poll_lesson_input(&mut self) -> Option<LessonInput> {
+        if let Some((grant, sender)) = &mut self.sender {
+            self.lesson.collect_captured_entries(*grant, sender);
+        }
+        self.lesson.inputs.as_mut()?.pop_front()
+    }
+
+    /// Returns the room for repair packets, while this station is a speaker that holds a slot.
+    pub fn get_repair_demand(&self) -> Option<RepairDemand> {
+        (self.sender.is_some() && self.requested_sources.is_some()).then(|| RepairDemand {
+            packet_count: MAX_REPAIR_BODY_COUNT - self.lesson.repair_bodies.len(),
+            max_body_bytes: match self.uplink.controller.has_small_mtu() {
+                true => SMALL_BODY_BYTES,
+                false => MAX_BODY_BYTES,
+            },
+            is_presenter: self.floor_view.presenter_status == PresenterStatus::Presenting,
+        })
+    }
+
+    /// Queues the body of a repair packet. One that exceeds [`Self::get_repair_demand`] is dropped.
+    pub fn push_repair_packet(&mut self, body: Vec<u8>) {
+        if (self.get_repair_demand())
+            .is_some_and(|demand| demand.packet_count > 0 && body.len() <= demand.max_body_bytes)
+        {
+            self.lesson.repair_bodies.push_back(body);
+            self.has_pending_media = true;
+        }
+    }
+
+    /// Returns whether a station has recently sent repair, which shows that it records the lesson.
+    pub fn is_lesson_repaired(&self, now: LocalTime) -> bool {
+        (self.lesson.repair_time).is_some_and(|time| now - time < REPAIR_TIMEOUT)
+    }
+
+    /// Appends the events that are due to the own log.
+    pub(super) fn write_events(&mut self, now: LocalTime) {
+        if let (Some((grant, sender)), Some(sources)) = (&mut self.sender, self.requested_sources) {
+            let is_presenter = self.floor_view.presenter_status == PresenterStatus::Presenting;
+            let sample_clocks = || {
+                let receivers = self.receivers.iter();
+                let samples = receivers.flat_map(|receiver| receiver.sample_clocks(now));
+                samples.filter(|sample| sample.grant != *grant).collect()
+            };
+            let events = &mut self.lesson.events;
+            events.write_changes(
+                now,
+                *grant,
+                &mut sender.log,
+                sources,
+                is_presenter,
+                sample_clocks,
+            );
+        }
+    }
+
+    /// Replaces the sender by that of `grant`, and ends the logs of the previous one.
+    pub(super) fn replace_sender(&mut self, now: LocalTime, grant: Option<GrantId>) {
+        if let Some((ended_grant, mut sender)) = self.sender.take() {
+            let is_released = self.requested_sources.is_none();
+            (self.lesson.events).write_end(now, ended_grant, &mut sender.log, is_released);
+            self.lesson
+                .collect_captured_entries(ended_grant, &mut sender);
+            self.lesson.repair_bodies.clear();
+        }
+        self.sender = grant.map(|grant| {
+            let mut sender = self.create_sender(now, grant);
+            sender.log.set_entries_kept(self.lesson.is_stored());
+            (grant, sender)
+        });
+    }
+}

@@ -1,0 +1,129 @@
+//! The names of a lesson's byte logs, and the parts of them that a station captures or receives.
+//!
+//! `docs/protocol-lesson.md` specifies the logs.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{GrantId, LocalTime};
+
+/// One of the three logs of a turn, in the order of their priority for repair.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Layer {
+    /// Audio, shown pages, still screen frames and events.
+    #[default]
+    Base,
+    /// Moving screen frames.
+    Screen,
+    /// Camera frames.
+    Camera,
+}
+
+impl Layer {
+    /// Every layer, in discriminant order.
+    pub const ALL: [Self; 3] = [Self::Base, Self::Screen, Self::Camera];
+
+    /// Returns the name used in the API and in file names.
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Base => "base",
+            Self::Screen => "screen",
+            Self::Camera => "camera",
+        }
+    }
+}
+
+/// What one process sent under one grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TurnId {
+    /// The speaker's grant.
+    pub grant: GrantId,
+    /// The number of times that the grant was resumed after a crash. Each process starts new logs,
+    /// so no offset is used twice.
+    pub epoch: u16,
+}
+
+impl TurnId {
+    /// Returns the ID of this turn's log of `layer`.
+    pub const fn get_log(self, layer: Layer) -> LogId {
+        LogId { turn: self, layer }
+    }
+}
+
+impl fmt::Display for TurnId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.grant, self.epoch)
+    }
+}
+
+/// An append-only string of records, which has the same bytes at every station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    /// The turn.
+    pub turn: TurnId,
+    /// Which of the turn's logs this is.
+    pub layer: Layer,
+}
+
+/// How a station obtained a [`LogChunk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChunkOrigin {
+    /// This station appended the bytes to its own log. They may never reach the channel.
+    Captured,
+    /// The bytes came from the channel, possibly as this station's echo.
+    Received {
+        /// The capture time of a frame's record on this station's clock. It is `None` for events.
+        local_capture_time: Option<LocalTime>,
+    },
+}
+
+/// Consecutive bytes of a log. Received chunks may repeat and come in any order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogChunk {
+    /// The log.
+    pub log: LogId,
+    /// The offset of the first byte in the log.
+    pub offset: u64,
+    /// One record, or a part of an event's record that exceeds a packet.
+    pub bytes: Bytes,
+    /// How this station obtained the bytes.
+    pub origin: ChunkOrigin,
+}
+
+impl LogChunk {
+    /// Returns the offsets of the bytes.
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.bytes.len() as u64
+    }
+}
+
+/// What the protocol passes to the storage and repair of lessons.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LessonInput {
+    /// Bytes of a log.
+    Chunk(LogChunk),
+    /// The body of a repair packet, possibly this station's echo.
+    Packet {
+        /// The sender.
+        grant: GrantId,
+        /// The body, from its type byte on.
+        body: Bytes,
+    },
+}
+
+/// The room in a station's queue of repair packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepairDemand {
+    /// The number of bodies that the queue takes now.
+    pub packet_count: usize,
+    /// The longest body that this station's path carries.
+    pub max_body_bytes: usize,
+    /// Whether this station has the presenter role, and so repairs the turns of all speakers.
+    pub is_presenter: bool,
+}
