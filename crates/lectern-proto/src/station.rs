@@ -540,7 +540,8 @@ impl Station {
             .requested_sources
             .unwrap_or_default()
             .contains(MediaKind::Video);
-        self.floor.set_needs_full_rate(has_video || has_file);
+        self.floor
+            .set_needs_full_rate(has_video || has_file || self.lesson.is_repair_pending);
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }
@@ -598,6 +599,7 @@ impl Station {
     /// Writes the next state or media body if the lease and the pacer allow one.
     fn fill_body_buffer(&mut self, now: LocalTime) -> Option<(GrantId, PacketKind)> {
         let is_file_ready = self.prepare_file_packet(now);
+        let repair_body_bytes = self.get_repair_body_bytes(now);
         let (_, sender) = self.sender.as_mut()?;
         let permit = self
             .floor
@@ -634,7 +636,7 @@ impl Station {
         let is_file_behind =
             (self.file_sender.as_ref()).is_some_and(|files| files.outbox.is_behind());
         sender.set_file_state(is_file_ready, is_file_behind);
-        sender.set_lesson_body_bytes(self.lesson.repair_bodies.front().map(Vec::len));
+        sender.set_lesson_body_bytes(repair_body_bytes);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();

@@ -19,6 +19,8 @@ pub(super) struct LessonShare {
     /// The length of the caller's next body for [`lectern_wire::PacketKind::Lesson`].
     body_bytes: Option<usize>,
     due_time: LocalTime,
+    /// Without pictures, the lesson and a file take the idle packets in turn.
+    is_file_next: bool,
 }
 
 impl LessonShare {
@@ -26,6 +28,7 @@ impl LessonShare {
         Self {
             body_bytes: None,
             due_time: now,
+            is_file_next: false,
         }
     }
 }
@@ -42,9 +45,12 @@ impl MediaSender {
         let Some(body_bytes) = share.body_bytes else {
             return false;
         };
+        if self.streams.iter().all(|stream| stream.frames.is_empty()) {
+            share.is_file_next = !share.is_file_next;
+            return !self.is_file_ready || share.is_file_next;
+        }
         if now < share.due_time {
-            let has_pictures = self.streams.iter().any(|stream| !stream.frames.is_empty());
-            return !has_pictures && !self.is_file_ready;
+            return false;
         }
         let bit_count = 8 * (PACKET_OVERHEAD_BYTES + body_bytes) as u32;
         let interval =

@@ -6,4 +6,4 @@ mod slot_request;
 
 pub(crate) use outbox::Outbox;
 pub use outbox::{FileProgress, TransferId};
-pub(crate) use slot_request::SlotRequest;
+pub(crate) use slot_request::{Backlog, SlotRequest};

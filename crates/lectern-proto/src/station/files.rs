@@ -11,7 +11,7 @@ use lectern_wire::{ParseError, SMALL_BODY_BYTES};
 use rand::Rng;
 
 use super::Station;
-use crate::files::{FileProgress, Outbox, SlotRequest, TransferId};
+use crate::files::{Backlog, FileProgress, Outbox, SlotRequest, TransferId};
 
 /// The received bodies that wait for the disk, about 9 s of one slot. Later ones are lost.
 const MAX_RECEIVED_PACKET_COUNT: usize = 4096;
@@ -19,7 +19,7 @@ const MAX_RECEIVED_PACKET_COUNT: usize = 4096;
 /// The time without an echo after which files pause. It outlasts a fade.
 const MAX_ECHO_SILENCE_MS: u32 = 1000;
 
-/// The state of a station that has sent a file.
+/// The state of a station that has sent a file, or repair in a slot of its own.
 #[derive(Debug)]
 pub(super) struct FileSender {
     pub outbox: Outbox,
@@ -37,17 +37,24 @@ impl Station {
         size_bytes: u64,
         repeat: Option<Duration>,
     ) -> TransferId {
-        let sender = self.file_sender.get_or_insert_with(|| {
+        self.create_file_sender();
+        let id = TransferId(self.key_rng.random());
+        if let Some(sender) = &mut self.file_sender {
+            sender.outbox.add_transfer(id, size_bytes, repeat);
+        }
+        self.propagate_changes(now);
+        id
+    }
+
+    /// Lets the station hold a slot while its user is not speaking.
+    pub(super) fn create_file_sender(&mut self) {
+        self.file_sender.get_or_insert_with(|| {
             Box::new(FileSender {
                 outbox: Outbox::default(),
                 request: SlotRequest::new(self.key_rng.random()),
                 is_presenter_deferred: false,
             })
         });
-        let id = TransferId(self.key_rng.random());
-        sender.outbox.add_transfer(id, size_bytes, repeat);
-        self.propagate_changes(now);
-        id
     }
 
     /// Stops sending a file.
@@ -89,7 +96,7 @@ impl Station {
         }
     }
 
-    /// Returns whether the floor is requested or held only for files.
+    /// Returns whether the floor is requested or held only for files or the lesson's repair.
     pub fn is_file_only(&self) -> bool {
         (self.file_sender.as_ref()).is_some_and(|sender| sender.request.is_active)
     }
@@ -123,14 +130,19 @@ impl Station {
             && self.state.find_speaker(slot).is_none()
     }
 
+    /// Returns whether the own grant has had no echo for longer than a fade.
+    pub(super) fn is_echo_overdue(&self, now: LocalTime) -> bool {
+        (self.sender.as_ref()).is_some_and(|(grant, _)| {
+            self.floor.get_silence_ms(now)[grant.slot.index()] >= MAX_ECHO_SILENCE_MS
+        })
+    }
+
     /// Returns whether a file packet is ready.
     pub(super) fn prepare_file_packet(&mut self, now: LocalTime) -> bool {
+        if self.file_sender.is_none() || self.is_echo_overdue(now) {
+            return false;
+        }
         self.file_sender.as_mut().is_some_and(|sender| {
-            if let Some((grant, _)) = &self.sender
-                && self.floor.get_silence_ms(now)[grant.slot.index()] >= MAX_ECHO_SILENCE_MS
-            {
-                return false;
-            }
             if self.uplink.controller.has_small_mtu() {
                 sender.outbox.limit_body_size(SMALL_BODY_BYTES);
             }
@@ -138,7 +150,7 @@ impl Station {
         })
     }
 
-    /// Requests or releases the floor for the files.
+    /// Requests or releases the floor for the files and the lesson's repair.
     pub(super) fn update_file_request(&mut self, now: LocalTime) {
         let Some(sender) = &mut self.file_sender else {
             return;
@@ -148,10 +160,14 @@ impl Station {
         if !is_sending {
             sender.outbox.end_echoed_transfers();
         }
-        let has_file = !sender.outbox.is_empty();
+        let backlog = match (sender.outbox.is_empty(), self.lesson.is_repair_pending) {
+            (false, _) => Backlog::Files,
+            (true, true) => Backlog::RepairOnly,
+            (true, false) => Backlog::Empty,
+        };
         let is_reserved = self.state.is_slot_reserved();
         if self.requested_sources.is_some()
-            || !(sender.request).update_state(now, has_file, &self.floor_view, is_reserved)
+            || !(sender.request).update_state(now, backlog, &self.floor_view, is_reserved)
         {
             return;
         }

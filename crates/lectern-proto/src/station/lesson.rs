@@ -31,6 +31,8 @@ pub(super) struct Lesson {
     /// `None` unless the driver stores lessons.
     inputs: Option<VecDeque<LessonInput>>,
     pub repair_bodies: VecDeque<Vec<u8>>,
+    /// Whether the station holds a slot for repair while its user is not speaking.
+    pub is_repair_pending: bool,
     /// When the newest repair packet arrived.
     repair_time: Option<LocalTime>,
 }
@@ -41,6 +43,7 @@ impl Lesson {
             events: EventWriter::new(name),
             inputs: None,
             repair_bodies: VecDeque::new(),
+            is_repair_pending: false,
             repair_time: None,
         }
     }
@@ -145,9 +148,19 @@ impl Station {
         self.lesson.inputs.as_mut()?.pop_front()
     }
 
-    /// Returns the room for repair packets, while this station is a speaker that holds a slot.
+    /// Sets whether the station has repair to send while its user is not speaking. It then takes a
+    /// free slot under the rules of files.
+    pub fn set_repair_pending(&mut self, now: LocalTime, is_pending: bool) {
+        if std::mem::replace(&mut self.lesson.is_repair_pending, is_pending) != is_pending {
+            self.create_file_sender();
+            self.propagate_changes(now);
+        }
+    }
+
+    /// Returns the room for repair packets, while this station holds a slot as a speaker or for repair.
     pub fn get_repair_demand(&self) -> Option<RepairDemand> {
-        (self.sender.is_some() && self.requested_sources.is_some()).then(|| RepairDemand {
+        let is_due = self.requested_sources.is_some() || self.lesson.is_repair_pending;
+        (self.sender.is_some() && is_due).then(|| RepairDemand {
             packet_count: MAX_REPAIR_BODY_COUNT - self.lesson.repair_bodies.len(),
             max_body_bytes: match self.uplink.controller.has_small_mtu() {
                 true => SMALL_BODY_BYTES,
@@ -170,6 +183,14 @@ impl Station {
     /// Returns whether a station has recently sent repair, which shows that it records the lesson.
     pub fn is_lesson_repaired(&self, now: LocalTime) -> bool {
         (self.lesson.repair_time).is_some_and(|time| now - time < REPAIR_TIMEOUT)
+    }
+
+    /// Returns the length of the next repair body. A slot that only repairs pauses without echoes, as for files.
+    pub(super) fn get_repair_body_bytes(&self, now: LocalTime) -> Option<usize> {
+        let body = self.lesson.repair_bodies.front()?;
+        let is_speaker = self.requested_sources.is_some();
+        (is_speaker || (self.lesson.is_repair_pending && !self.is_echo_overdue(now)))
+            .then_some(body.len())
     }
 
     /// Appends the events that are due to the own log.

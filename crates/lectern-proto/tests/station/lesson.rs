@@ -202,3 +202,47 @@ fn repair_packets_get_a_fifth_of_a_slot_with_pictures() {
     assert!((800..1200).contains(&rate_kbps), "{rate_kbps} kbit/s");
     assert!(network.stations[LISTENER].is_lesson_repaired(network.now));
 }
+
+#[test]
+fn pending_repair_fills_a_slot_of_its_own_and_is_no_speaker() {
+    let mut network = Network::start_stations(true);
+    network.stations[LISTENER].set_repair_pending(network.now, true);
+    network.advance_ms(3000);
+    let mut received_bytes = 0;
+    for _ in 0..500 {
+        while network.stations[LISTENER]
+            .get_repair_demand()
+            .unwrap()
+            .packet_count
+            > 0
+        {
+            network.stations[LISTENER].push_repair_packet(vec![1; 1150]);
+        }
+        network.advance_ms(10);
+        while let Some(input) = network.stations[LECTURER].poll_lesson_input() {
+            match input {
+                LessonInput::Packet { body, .. } => received_bytes += body.len(),
+                LessonInput::Chunk(chunk) => assert_eq!(chunk.log.turn.grant.slot, Slot::ALL[0]),
+            }
+        }
+    }
+    assert!(
+        received_bytes * 8 / 5000 > 4200,
+        "{received_bytes} bytes in 5 s"
+    );
+    let speakers = network.outputs[LECTURER].state.chair.speakers;
+    assert_eq!(
+        speakers
+            .iter()
+            .flatten()
+            .filter(|speaker| speaker.is_file_only)
+            .count(),
+        1
+    );
+
+    network.stations[LISTENER].set_repair_pending(network.now, false);
+    network.advance_ms(5000);
+    network.outputs[LISTENER].packets.clear();
+    network.advance_ms(10_000);
+    assert!(network.outputs[LISTENER].packets.is_empty());
+}
