@@ -1,5 +1,7 @@
 //! IP multicast between network namespaces. Each test runs again inside a namespace of its own.
 
+mod memberships;
+
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::time::Duration;

@@ -10,6 +10,9 @@ pub enum IngestError {
     /// The text of a location is malformed.
     #[error("expected {0}")]
     Syntax(&'static str),
+    /// The address of a `udp://` location is malformed.
+    #[error(transparent)]
+    Address(#[from] lectern_net::AddressError),
     /// ffmpeg is not on the `PATH`.
     #[error("this input needs the program ffmpeg, which is not installed (apt install ffmpeg)")]
     MissingFfmpeg,

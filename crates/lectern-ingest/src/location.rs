@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use lectern_net::ReceiveAddress;
 use lectern_types::MediaKind;
 
 use crate::error::IngestError;
@@ -12,7 +13,7 @@ use crate::error::IngestError;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     /// `udp://IP:PORT`: an MPEG transport stream that arrives at this address or multicast group.
-    Udp(SocketAddr),
+    Udp(ReceiveAddress),
     /// `srt://IP:PORT`: an SRT listener.
     Srt(SocketAddr),
     /// `rtmp://IP:PORT/PATH`: an RTMP listener.
@@ -41,7 +42,7 @@ impl Location {
             name => Ok(name.to_owned()),
         };
         Ok(Some(match (scheme, rest.strip_prefix("//")) {
-            ("udp", Some(address)) => Self::Udp(parse_address(address.trim_start_matches('@'))?),
+            ("udp", Some(address)) => Self::Udp(address.trim_end_matches('/').parse()?),
             ("srt", Some(address)) if address.contains("passphrase=") => {
                 return Err(IngestError::Syntax(
                     "srt://IP:PORT with no passphrase, because this input has no encryption",
@@ -110,7 +111,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, IngestError> {
     address
         .filter(|address| address.port() != 0)
         .ok_or(IngestError::Syntax(
-            "IP:PORT with no options, such as udp://127.0.0.1:5000",
+            "IP:PORT with no options, such as 127.0.0.1:5000",
         ))
 }
 
@@ -120,9 +121,9 @@ mod tests {
 
     #[test]
     fn streams_and_devices_are_told_from_paths() {
-        let address = "127.0.0.1:5000".parse().unwrap();
+        let address: SocketAddr = "127.0.0.1:5000".parse().unwrap();
         for (text, expected) in [
-            ("udp://@127.0.0.1:5000", Some(Location::Udp(address))),
+            ("udp://@127.0.0.1:5000", Some(Location::Udp(address.into()))),
             ("srt://127.0.0.1:5000", Some(Location::Srt(address))),
             (
                 "rtmp://127.0.0.1:5000/live/a",

@@ -46,7 +46,7 @@ pub(crate) struct LinkSample {
 }
 
 pub(crate) struct Diagnosis {
-    downlink_description: String,
+    pub downlink_description: String,
     receive_buffer_bytes: usize,
     pub disk_monitors: Vec<DiskMonitor>,
     previous_sample: LinkSample,

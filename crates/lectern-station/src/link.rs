@@ -1,11 +1,11 @@
 //! The downlink and uplink sockets, which are opened again when their interface is replaced.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use lectern_net::{Interface, ReceiveAddress, ReceiveOptions, is_routed_to_loopback};
 use lectern_proto::{CheckpointStore, Station};
-use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
+use lectern_types::limits::{DEFAULT_RECEIVE_BUFFER_BYTES, SLOT_COUNT};
 use lectern_types::{LocalTime, Slot};
 use lectern_wire::Header;
 use lectern_wire::bundle::split_datagram;
@@ -13,63 +13,58 @@ use lectern_wire::bundle::split_datagram;
 use crate::StationOptions;
 use crate::clock::Clock;
 use crate::config::require_option;
-use crate::net::{DatagramReceiver, DatagramSender, Interface, IpHeader};
-
-/// A multicast group is joined again after this long without a datagram.
-const REJOIN_TIMEOUT: Duration = Duration::from_millis(500);
+use crate::net::{DatagramReceiver, DatagramSender, IpHeader, SendOptions};
 
 pub(crate) struct Link {
-    options: StationOptions,
-    interface: Option<Interface>,
+    downlink_address: ReceiveAddress,
     pub downlink: DatagramReceiver,
     pub uplink: Option<DatagramSender>,
-    /// Whether `downlink` was replaced since this was last cleared.
-    pub has_new_downlink: bool,
     /// Downlink datagrams that were dropped because their arrival time is unknown.
     pub discarded_datagram_count: u64,
-    /// The drop count that came with the newest downlink datagram.
-    socket_drop_count: u32,
     pub last_arrival_time: LocalTime,
     pub last_send_time: Option<LocalTime>,
 }
 
 impl Link {
     pub fn open(options: &StationOptions, now: LocalTime) -> Result<Self> {
-        let interface = options
+        let interface = (options
             .interface
             .as_deref()
             .map(Interface::find)
-            .transpose()
-            .map_err(|error| options.locate_error(&["interface"], error))?;
-        let downlink = open_downlink(options, interface.as_ref())
+            .transpose())
+        .map_err(|error| anyhow!("--interface {error}"))
+        .map_err(|error| options.locate_error(&["interface"], error))?;
+        let downlink_address = require_option(&options.downlink, "downlink")?;
+        let downlink = open_downlink(downlink_address, options, interface.clone())
             .map_err(|error| options.locate_error(&["downlink"], error))?;
         let uplink = options
             .uplink
-            .map(|address| open_uplink(address, options, interface.as_ref()))
+            .map(|address| open_uplink(address, downlink_address.destination, options, interface))
             .transpose()
             .map_err(|error| options.locate_error(&["uplink", "uplink_source"], error))?;
         Ok(Self {
-            options: options.clone(),
-            interface,
+            downlink_address: downlink_address.clone(),
             downlink,
             uplink,
-            has_new_downlink: false,
             discarded_datagram_count: 0,
-            socket_drop_count: 0,
             last_arrival_time: now,
             last_send_time: None,
         })
     }
 
-    pub fn describe_downlink(&self) -> Result<String> {
-        let address = require_option(&self.options.downlink, "downlink")?;
-        Ok(match &self.interface {
-            Some(interface) => format!("{address} on interface {}", interface.description),
-            None if address.ip().is_multicast() => {
+    pub fn describe_downlink(&self) -> String {
+        let address = &self.downlink_address;
+        let mut description = match self.downlink.get_interface() {
+            Some(interface) => format!("{address} on interface {interface}"),
+            None if address.destination.ip().is_multicast() => {
                 format!("{address} on the default route's interface (set --interface)")
             }
             None => address.to_string(),
-        })
+        };
+        if address.is_source_missing() {
+            description += &format!(" (a router forwards this group only to SOURCE@{address})");
+        }
+        description
     }
 
     /// Passes the queued packets to `station`, and the slot and arrival time of each media packet to
@@ -91,8 +86,7 @@ impl Link {
                 self.discarded_datagram_count += 1;
                 return station.record_local_drop();
             }
-            if arrival.socket_drop_count != self.socket_drop_count {
-                self.socket_drop_count = arrival.socket_drop_count;
+            if arrival.follows_overflow {
                 station.record_local_drop();
             }
             for packet in split_datagram(datagram) {
@@ -134,72 +128,75 @@ impl Link {
         self.last_send_time != previous_send_time
     }
 
-    /// Restores the link if its interface was removed and created again, which ends a socket's
-    /// device binding and group membership. `silence` is the time since the last datagram.
-    pub fn restore_sockets(&mut self, silence: Duration) -> Result<()> {
-        let options = &self.options;
-        let downlink_ip = require_option(&options.downlink, "downlink")?.ip();
-        if self.interface.is_none() && downlink_ip.is_multicast() && silence > REJOIN_TIMEOUT {
-            self.downlink.rejoin_group(downlink_ip);
-        }
-        let Some(interface) = self
-            .interface
-            .as_ref()
-            .and_then(Interface::find_replacement)
-        else {
-            return Ok(());
-        };
-        let uplink = options
-            .uplink
-            .filter(|address| interface.is_used_for(address.ip()))
-            .map(|address| open_uplink(address, options, Some(&interface)))
-            .transpose()?;
-        if interface.is_used_for(downlink_ip) {
-            let mut downlink = open_downlink(options, Some(&interface))?;
-            downlink.previous_drop_count = self.downlink.get_drop_count();
-            self.downlink = downlink;
-            self.socket_drop_count = 0;
-            self.has_new_downlink = true;
-        }
-        self.uplink = uplink.or(self.uplink.take());
-        tracing::info!(
-            "reopened the sockets on interface {}",
-            interface.description
-        );
-        self.interface = Some(interface);
-        Ok(())
+    /// Follows the changes of the interface and the routes, and sets `has_new_socket` if that
+    /// replaces the downlink's socket.
+    pub fn restore_sockets(&mut self, has_new_socket: &mut bool) -> Result<()> {
+        let uplink_result = (self.uplink.as_mut()).map_or(Ok(()), DatagramSender::restore_socket);
+        *has_new_socket |= (self.downlink.restore_socket())
+            .with_context(|| format!("cannot receive on --downlink {}", self.downlink_address))?;
+        uplink_result.context("cannot open --uplink")
     }
 }
 
+/// Returns whether a slot of `uplink` has the address that the socket of `downlink` receives.
+/// The kernel could then deliver this station's packets itself, and they would count as echoes.
+fn is_sent_to_downlink(uplink: SocketAddr, downlink: SocketAddr) -> bool {
+    let [uplink_ip, downlink_ip] = [uplink, downlink].map(|address| address.ip().to_canonical());
+    let is_local = !uplink_ip.is_multicast()
+        && (downlink_ip.is_unspecified() && is_routed_to_loopback(uplink_ip)
+            || uplink_ip.is_unspecified() && downlink_ip.is_loopback());
+    usize::from(downlink.port().wrapping_sub(uplink.port())) < SLOT_COUNT
+        && (uplink_ip == downlink_ip || is_local)
+}
+
 fn open_downlink(
+    address: &ReceiveAddress,
     options: &StationOptions,
-    interface: Option<&Interface>,
+    interface: Option<Interface>,
 ) -> Result<DatagramReceiver> {
-    let address = *require_option(&options.downlink, "downlink")?;
     let buffer_bytes = options
         .receive_buffer_bytes
         .unwrap_or(DEFAULT_RECEIVE_BUFFER_BYTES);
-    DatagramReceiver::bind(address, interface, buffer_bytes)
-        .with_context(|| format!("cannot receive on --downlink {address}"))
+    let hint = match interface {
+        None if address.destination.ip().is_multicast() => " (check --interface)",
+        _ => "",
+    };
+    DatagramReceiver::open(ReceiveOptions {
+        interface,
+        // Replay protection discards duplicates, and the modem may not be where the route leads.
+        keeps_previous_routes: true,
+        excludes_loopback: (options.uplink)
+            .is_some_and(|uplink| is_sent_to_downlink(uplink, address.destination)),
+        ..ReceiveOptions::new(address.clone(), buffer_bytes as usize)
+    })
+    .with_context(|| format!("cannot receive on --downlink {address}{hint}"))
 }
 
 fn open_uplink(
     address: SocketAddr,
+    downlink: SocketAddr,
     options: &StationOptions,
-    interface: Option<&Interface>,
+    interface: Option<Interface>,
 ) -> Result<DatagramSender> {
     let source_address = options.uplink_source;
     ensure!(
         source_address.is_none_or(|source| source.is_ipv4() == address.is_ipv4()),
         "--uplink and --uplink-source have different IP versions"
     );
+    let is_downlink_address = is_sent_to_downlink(address, downlink);
+    ensure!(
+        !is_downlink_address || address.ip().is_multicast(),
+        "the {SLOT_COUNT} ports from --uplink {address} include this station's own --downlink \
+         {downlink}; --uplink must be the modem's address"
+    );
     let source = source_address.map(|source| format!(" from --uplink-source {source}"));
-    DatagramSender::open(
-        address,
+    DatagramSender::open(SendOptions {
         source_address,
         interface,
-        IpHeader::for_uplink(options),
-    )
+        // Otherwise the loop stays on, for a modem that is a program on this host.
+        has_multicast_loop: !is_downlink_address,
+        ..SendOptions::new(address, IpHeader::for_uplink(options))
+    })
     .with_context(|| {
         format!(
             "cannot open --uplink {address}{}",

@@ -8,7 +8,7 @@ use lectern_rtp::{OutputConfig, OutputPacket, OutputStream, format_sdp, get_port
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PictureCodec, Slot};
 
 use crate::clock::{Clock, read_wall_clock};
-use crate::net::{DatagramSender, IpHeader};
+use crate::net::{DatagramSender, IpHeader, SendOptions};
 use crate::views::Views;
 use crate::{OutputCodec, draw_random_bytes};
 
@@ -70,7 +70,7 @@ impl RtpOutput {
         Ok(Self {
             clock,
             playout_delay,
-            socket: DatagramSender::open(base_address, None, None, ip_header)?,
+            socket: DatagramSender::open(SendOptions::new(base_address, ip_header))?,
             multicast_ttl: ip_header.multicast_ttl,
             codec,
             is_audio_early,
@@ -100,7 +100,7 @@ impl RtpOutput {
             .map(|kind| (kind, ports[kind as usize].stream.get_format()));
         let has_av1 = self.codec == OutputCodec::Received;
         format_sdp(
-            self.socket.base_address,
+            self.socket.get_base_address(),
             self.multicast_ttl,
             slot,
             has_av1,

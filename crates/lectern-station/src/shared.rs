@@ -137,7 +137,7 @@ impl Shared {
                     request_real_time_priority();
                 }
                 driver.run_step();
-                if std::mem::take(&mut driver.link.has_new_downlink) {
+                if std::mem::take(&mut driver.has_new_socket) {
                     return Ok(());
                 }
                 let now = self.clock.read_time();

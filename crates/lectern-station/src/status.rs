@@ -109,7 +109,7 @@ pub enum ProblemKind {
     PlayoutDelay,
     /// The slot carries less than the configured rate, so video and the screen are reduced.
     SlotRate,
-    /// The sockets cannot be opened on an interface that was replaced.
+    /// The link's interface or route is gone, or the sockets cannot be opened on its replacement.
     Interface,
     /// Sending on the uplink fails.
     Uplink,

@@ -147,7 +147,7 @@ fn encoders_recover_from_thread_exhaustion_and_from_a_panic() {
         name: Some("Namur".into()),
         key_file: Some(key_file),
         uplink: Some(uplink),
-        downlink: Some(downlink),
+        downlink: Some(downlink.into()),
         audio_input: Some(InputSpec::Generated),
         screen_input: Some(InputSpec::Generated),
         ..StationOptions::default()

@@ -58,7 +58,7 @@ impl TestStation {
         let mut options = StationOptions {
             name: Some("Namur".into()),
             key_file: Some(key_file),
-            downlink: "127.0.0.1:0".parse().ok(),
+            downlink: Some(std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()),
             uplink: uplink.local_addr().ok(),
             ..StationOptions::default()
         };

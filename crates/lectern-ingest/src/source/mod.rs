@@ -35,8 +35,8 @@ pub(crate) fn start_source(shared: &Arc<Shared>) -> Result<(), IngestError> {
     let outputs = outputs.collect::<Result<Vec<_>, _>>()?;
     let (location, shared) = (shared.location.clone(), shared.clone());
     match location {
-        Location::Udp(address) => {
-            let receiver = UdpReceiver::bind(address);
+        Location::Udp(ref address) => {
+            let receiver = UdpReceiver::bind(address.clone());
             let receiver =
                 receiver.map_err(|error| IngestError::Bind(location.to_string(), error))?;
             let splitter = Splitter::start(&shared, Container::TransportStream, outputs)?;

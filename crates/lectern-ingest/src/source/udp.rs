@@ -1,12 +1,12 @@
 //! Receives a transport stream from one sender at a time.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use lectern_net::{ReceiveAddress, ReceiveOptions, ReceiveSocket};
 use lectern_types::LocalTime;
 use mpeg2ts_reader::packet::Packet as TsPacket;
-use socket2::{Domain, Socket, Type};
 
 use super::splitter::Splitter;
 use crate::container::is_transport_stream;
@@ -77,27 +77,18 @@ struct Successor {
 }
 
 pub(super) struct UdpReceiver {
-    socket: UdpSocket,
+    socket: ReceiveSocket,
     sender: Option<Sender>,
     successor: Option<Successor>,
 }
 
 impl UdpReceiver {
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_reuse_address(address.ip().is_multicast())?;
-        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        socket.set_read_timeout(Some(POLL_INTERVAL))?;
-        socket.bind(&address.into())?;
-        match address.ip() {
-            IpAddr::V4(group) if group.is_multicast() => {
-                socket.join_multicast_v4(&group, &Ipv4Addr::UNSPECIFIED)?
-            }
-            IpAddr::V6(group) if group.is_multicast() => socket.join_multicast_v6(&group, 0)?,
-            _ => {}
-        }
+    pub fn bind(address: ReceiveAddress) -> io::Result<Self> {
         Ok(Self {
-            socket: socket.into(),
+            socket: ReceiveSocket::bind(ReceiveOptions {
+                configure_socket: |socket| socket.set_read_timeout(Some(POLL_INTERVAL)),
+                ..ReceiveOptions::new(address, RECEIVE_BUFFER_BYTES)
+            })?,
             sender: None,
             successor: None,
         })
@@ -106,10 +97,12 @@ impl UdpReceiver {
     /// Passes the current sender's datagrams to `splitter` until the ingest is stopped.
     pub fn receive_stream(mut self, shared: &Shared, mut splitter: Splitter) {
         let mut buffer = vec![0; u16::MAX.into()];
+        let mut arrival_time = shared.sink.read_time();
         while shared.is_running() {
-            match self.socket.recv_from(&mut buffer) {
+            match self.socket.get_socket().recv_from(&mut buffer) {
                 Ok((length, address)) => {
                     let (now, datagram) = (shared.sink.read_time(), &buffer[..length]);
+                    arrival_time = now;
                     if let Err(message) =
                         self.handle_datagram(now, address, datagram, &mut splitter)
                     {
@@ -117,7 +110,13 @@ impl UdpReceiver {
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(_) => splitter.push_bytes(&[]),
+                Err(_) => {
+                    splitter.push_bytes(&[]);
+                    let silence = shared.sink.read_time() - arrival_time;
+                    if let Err(error) = self.socket.restore_socket(silence) {
+                        shared.report_failure(&Track::ALL, error);
+                    }
+                }
             }
             self.replace_stopped_sender(shared.sink.read_time(), &mut splitter);
         }

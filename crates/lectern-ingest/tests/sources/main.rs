@@ -201,7 +201,7 @@ impl Sender {
 
 fn start_udp_screen() -> (Ingest, Arc<Recorder>, Sender) {
     let address = allocate_address();
-    let (ingest, recorder) = start_ingest(Location::Udp(address), &[MediaKind::Screen]);
+    let (ingest, recorder) = start_ingest(Location::Udp(address.into()), &[MediaKind::Screen]);
     (ingest, recorder, Sender::connect(address))
 }
 
@@ -220,7 +220,7 @@ fn allocate_address() -> SocketAddr {
 #[test]
 fn a_transport_stream_stays_in_sync_and_survives_a_restart_with_other_codecs() {
     let address = allocate_address();
-    let (ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    let (ingest, recorder) = start_ingest(Location::Udp(address.into()), CAMERA);
     let start_encoder =
         |options: &str| Encoder::start(&format!("-re {options} -f mpegts udp://{address}"));
     let encoder = start_encoder(&format!("{FLASH} -re {BEEP} {X264} -g 250 -c:a aac -ac 2"));
@@ -386,7 +386,7 @@ fn the_last_picture_of_a_transport_stream_is_decoded_without_waiting_for_another
         let path = directory.path().join("a.ts");
         encode_file(&path, &format!("{FLASH} -frames:v 41 {codec}"));
         let address = allocate_address();
-        let (_ingest, recorder) = start_ingest(Location::Udp(address), &[MediaKind::Screen]);
+        let (_ingest, recorder) = start_ingest(Location::Udp(address.into()), &[MediaKind::Screen]);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         for datagram in std::fs::read(&path).unwrap().chunks(1472) {
             socket.send_to(datagram, address).unwrap();
@@ -414,7 +414,7 @@ fn a_stream_that_is_already_running_is_joined_at_its_next_keyframe() {
             .nth(1)
             .map(drop)
     });
-    let (_ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    let (_ingest, recorder) = start_ingest(Location::Udp(address.into()), CAMERA);
     recorder.wait_for_picture(PictureSize::new(320, 240));
     let first_picture_time = recorder.pictures.lock().unwrap()[0].0;
     assert!(recorder.samples.lock().unwrap()[0].0 + Duration::from_secs(1) < first_picture_time);

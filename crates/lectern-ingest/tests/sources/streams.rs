@@ -154,7 +154,7 @@ fn a_display_that_grows_is_captured_whole() {
 #[test]
 fn sound_that_arrived_before_its_selection_is_not_delivered() {
     let address = allocate_address();
-    let (ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    let (ingest, recorder) = start_ingest(Location::Udp(address.into()), CAMERA);
     let [tone, silence] =
         [("sine", 0), ("anullsrc=r=44100:cl=mono", 1)].map(|(source, offset_s)| {
             encode_bytes(&format!(

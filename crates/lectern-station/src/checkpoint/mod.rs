@@ -108,7 +108,7 @@ impl CheckpointStore for CheckpointMemory {
 fn compute_identity(options: &StationOptions, station_id: &str) -> [u8; 32] {
     let program = fs::metadata("/proc/self/exe").map(|file| (file.ino(), file.mtime()));
     let network_namespace = fs::read_link("/proc/self/ns/net");
-    let link = (&options.interface, options.downlink, options.uplink);
+    let link = (&options.interface, &options.downlink, options.uplink);
     let text = format!(
         "{:?}",
         (station_id, link, network_namespace.ok(), program.ok())

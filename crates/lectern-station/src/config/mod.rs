@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::value_parser;
+use lectern_net::ReceiveAddress;
 use lectern_types::{CodecChoice, PictureSize};
 
 pub use file::{OptionSources, read_config_file};
@@ -19,7 +20,7 @@ pub use output_codec::OutputCodec;
 pub use values::InputSpec;
 pub(crate) use values::require_option;
 use values::{
-    create_path_parser, parse_address, parse_drift, parse_host_name, parse_name, parse_offset,
+    create_path_parser, parse_drift, parse_host_name, parse_name, parse_offset,
     parse_output_address, parse_screen_input, parse_slot_rate, parse_stream_input,
     parse_uplink_address,
 };
@@ -37,9 +38,9 @@ pub struct StationOptions {
     /// Network keys, one per line: the first is sent with, all are accepted; SIGHUP rereads it (required)
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub key_file: Option<PathBuf>,
-    /// Address at which all four slots arrive; a multicast group is joined (required)
-    #[arg(long, value_name = "IP:PORT", value_parser = parse_address)]
-    pub downlink: Option<SocketAddr>,
+    /// Address at which all four slots arrive; a multicast group is joined, for one source with SOURCE@GROUP:PORT (required)
+    #[arg(long, value_name = "IP:PORT")]
+    pub downlink: Option<ReceiveAddress>,
     /// Name or IP address of the network interface that faces the modem
     #[arg(long)]
     pub interface: Option<String>,

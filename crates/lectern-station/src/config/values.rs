@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use lectern_ingest::Location;
+use lectern_net::ReceiveAddress;
 use lectern_rtp::OUTPUT_PORT_COUNT;
 use lectern_types::limits::{MAX_NAME_BYTES, MIN_SLOT_RATE_KBPS, SLOT_COUNT};
 
@@ -15,7 +16,7 @@ const MAX_SLOT_RATE_KBPS: u32 = 100_000;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum InputSpec {
     /// RTP that arrives at the given address.
-    Rtp(SocketAddr),
+    Rtp(ReceiveAddress),
     /// Synthetic media.
     Generated,
     /// A screen's path: a directory of slide images, or a file.
@@ -75,10 +76,6 @@ fn parse_port_range(text: &str, port_count: u16) -> Result<SocketAddr> {
     Ok(address)
 }
 
-pub(super) fn parse_address(text: &str) -> Result<SocketAddr> {
-    parse_port_range(text, 1)
-}
-
 pub(super) fn parse_uplink_address(text: &str) -> Result<SocketAddr> {
     parse_port_range(text, SLOT_COUNT as u16)
 }
@@ -89,7 +86,7 @@ pub(super) fn parse_output_address(text: &str) -> Result<SocketAddr> {
 
 pub(super) fn parse_stream_input(text: &str) -> Result<InputSpec> {
     match text.strip_prefix("rtp://") {
-        Some(address) => Ok(InputSpec::Rtp(parse_address(address)?)),
+        Some(address) => Ok(InputSpec::Rtp(address.parse()?)),
         None if text == "generated" => Ok(InputSpec::Generated),
         None => Ok(InputSpec::Media(match Location::parse(text)? {
             Some(location) => location,

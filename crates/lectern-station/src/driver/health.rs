@@ -43,7 +43,10 @@ impl Driver {
             silence: now - self.link.last_arrival_time,
             local_drop_count: self.link.downlink.get_drop_count(),
         };
-        let link_error = self.link.restore_sockets(sample.silence).err();
+        let link_error = self.link.restore_sockets(&mut self.has_new_socket).err();
+        if self.has_new_socket {
+            self.diagnosis.downlink_description = self.link.describe_downlink();
+        }
         let heartbeat = self
             .event_sink
             .as_mut()
@@ -63,7 +66,12 @@ impl Driver {
             ),
             (
                 ProblemKind::RtpOutput,
-                output_socket.and_then(DatagramSender::take_failure),
+                output_socket.and_then(|socket| {
+                    let error = socket.restore_socket().err();
+                    error
+                        .map(|error| error.to_string())
+                        .or(socket.take_failure())
+                }),
             ),
             (
                 ProblemKind::TraceFile,

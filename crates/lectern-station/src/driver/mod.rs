@@ -71,6 +71,8 @@ pub(crate) struct Driver {
     recorded_screens: RecordedScreens,
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
+    /// Whether a receive socket was replaced since this was last cleared.
+    pub has_new_socket: bool,
     media_arrivals: MediaArrivals,
     /// The playout delay for which this station sends.
     configured_playout_delay: Duration,

@@ -60,6 +60,7 @@ impl Driver {
         self.check_ingests(now);
         for kind in MediaKind::ALL {
             if let Some(input) = self.inputs.get_rtp_input(kind) {
+                self.has_new_socket |= input.restore_socket();
                 input.report_problems(now, &mut self.diagnosis);
             }
         }

@@ -42,7 +42,7 @@ pub(crate) fn build_driver(
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
     let inputs = Inputs::open(options, media_rates, extensions.generator, clock)?;
     let link = Link::open(options, now)?;
-    let diagnosis = Diagnosis::new(link.describe_downlink()?, link.downlink.get_buffer_bytes());
+    let diagnosis = Diagnosis::new(link.describe_downlink(), link.downlink.get_buffer_bytes());
     let info = StationInfo {
         name: config.name.clone(),
         can_transmit: options.uplink.is_some(),
@@ -92,6 +92,7 @@ pub(crate) fn build_driver(
         recorded_screens: Default::default(),
         event_sink: extensions.event_sink,
         link,
+        has_new_socket: false,
         media_arrivals: MediaArrivals::default(),
         configured_playout_delay,
         has_classroom: options.classroom.is_some(),

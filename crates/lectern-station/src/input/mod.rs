@@ -166,7 +166,7 @@ impl Inputs {
     fn open_origin(&mut self, kind: MediaKind, spec: Option<&InputSpec>) -> Result<Origin> {
         Ok(match spec {
             None => Origin::None,
-            Some(&InputSpec::Rtp(address)) => {
+            Some(InputSpec::Rtp(address)) => {
                 Origin::Rtp(Box::new(RtpInput::bind(kind, address, self.rates)?))
             }
             Some(InputSpec::Generated) => Origin::Source(self.generator.get_factory()?),

@@ -1,9 +1,9 @@
 //! An input from an external encoder, whose frames pass through unchanged.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
+use lectern_net::{ReceiveAddress, ReceiveOptions};
 use lectern_rtp::{CaptureClock, InputFault, SelectedFrame, SourceSelector, measure_interval};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
@@ -32,7 +32,9 @@ const MAX_UNPROBED_AGE: Duration = Duration::from_secs(6);
 pub(crate) struct RtpInput {
     pub socket: DatagramReceiver,
     kind: MediaKind,
-    address: SocketAddr,
+    address: ReceiveAddress,
+    /// Why the socket cannot follow a change of its interface or its route.
+    socket_error: Option<std::io::Error>,
     selector: SourceSelector,
     slice_checker: SliceChecker,
     audio_clock: CaptureClock,
@@ -55,16 +57,21 @@ pub(crate) struct RtpInput {
 }
 
 impl RtpInput {
-    pub fn bind(kind: MediaKind, address: SocketAddr, rates: MediaRates) -> anyhow::Result<Self> {
-        let socket = DatagramReceiver::bind(address, None, DEFAULT_RECEIVE_BUFFER_BYTES);
-        let socket = socket.with_context(|| format!("rtp://{address}"))?;
+    pub fn bind(
+        kind: MediaKind,
+        address: &ReceiveAddress,
+        rates: MediaRates,
+    ) -> anyhow::Result<Self> {
+        let options = ReceiveOptions::new(address.clone(), DEFAULT_RECEIVE_BUFFER_BYTES as usize);
+        let socket = DatagramReceiver::open(options).with_context(|| format!("rtp://{address}"))?;
         if kind == MediaKind::Screen {
-            SenderProbe::configure_socket(&socket, address)?;
+            SenderProbe::configure_socket(&socket, address.destination)?;
         }
         Ok(Self {
             socket,
             kind,
-            address,
+            address: address.clone(),
+            socket_error: None,
             selector: SourceSelector::new(kind),
             slice_checker: SliceChecker::default(),
             audio_clock: CaptureClock::new(kind),
@@ -79,6 +86,18 @@ impl RtpInput {
             chain_encoder: None,
             sender_probe: SenderProbe::default(),
         })
+    }
+
+    /// Follows a change of the interface or the route, and returns whether that replaced the socket.
+    pub fn restore_socket(&mut self) -> bool {
+        let result = self.socket.restore_socket();
+        let is_replaced = matches!(result, Ok(true));
+        self.socket_error = result.err();
+        if is_replaced && self.kind == MediaKind::Screen {
+            let result = SenderProbe::configure_socket(&self.socket, self.address.destination);
+            self.socket_error = result.err().map(Into::into);
+        }
+        is_replaced
     }
 
     pub fn is_refused(&self) -> bool {
@@ -159,7 +178,7 @@ impl RtpInput {
         // A socket that is connected to a multicast group refuses the probe while it runs.
         if self.grant.is_some()
             && self.screen_chain.last().is_some_and(is_old)
-            && !self.address.ip().is_multicast()
+            && !self.address.destination.ip().is_multicast()
             && let Err(error) = self.sender_probe.send_probe(now, &self.socket)
         {
             tracing::debug!(%error, "the encoder of the RTP screen cannot be probed");
@@ -292,7 +311,9 @@ impl RtpInput {
         let kind = ProblemKind::from_input(self.kind);
         let has_loss = self.selector.take_loss() | std::mem::take(&mut self.slice_checker.has_loss);
         let locate = |problem: &str| format!("rtp://{}: {problem}", self.address);
-        if let Some(problem) = self.describe_rejected_traffic(now) {
+        if let Some(error) = &self.socket_error {
+            diagnosis.report_problem(now, kind, locate(&error.to_string()));
+        } else if let Some(problem) = self.describe_rejected_traffic(now) {
             diagnosis.report_problem(now, kind, locate(&problem));
         } else if has_loss {
             let problem = "packets are lost between the encoder and this station";

@@ -14,11 +14,11 @@ const MAX_UNCERTAINTY: Micros = 100 * MILLISECOND;
 const MAX_HELD_BYTES: usize = 8 << 20;
 const MAX_READING_ATTEMPT_COUNT: usize = 8;
 
-/// What the kernel attaches to a datagram when it queues it.
+/// What the kernel reports about a datagram when it queues it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct KernelMetadata {
     pub wall_time: i64,
-    pub drop_count: u32,
+    pub follows_overflow: bool,
 }
 
 /// The arrival of one datagram, in host time.
@@ -29,8 +29,8 @@ pub(crate) struct Arrival {
     pub time: Micros,
     /// The earliest time at which the datagram can have arrived, if a step leaves that open.
     pub earliest_time: Option<Micros>,
-    /// The datagrams that the socket had dropped before this one. The count wraps.
-    pub socket_drop_count: u32,
+    /// Whether the receive buffer overflowed directly before this datagram.
+    pub follows_overflow: bool,
 }
 
 impl Arrival {
@@ -155,7 +155,7 @@ impl Backlog {
             read_time: now.host_time,
             time,
             earliest_time: (time - earliest_time >= MIN_STEP).then_some(earliest_time),
-            socket_drop_count: metadata.drop_count,
+            follows_overflow: metadata.follows_overflow,
         }
     }
 
@@ -191,7 +191,7 @@ mod tests {
         for clocks in readings.clone() {
             let metadata = KernelMetadata {
                 wall_time: clocks.host_time + clocks.wall_offset,
-                drop_count: 0,
+                follows_overflow: false,
             };
             backlog.push_datagram(
                 metadata,
@@ -211,7 +211,7 @@ mod tests {
     fn convert_in_backlog(backlog: &mut Backlog, wall_time: i64, now: ClockReading) -> Arrival {
         let metadata = KernelMetadata {
             wall_time,
-            drop_count: 0,
+            follows_overflow: false,
         };
         backlog.convert_next(metadata, now)
     }

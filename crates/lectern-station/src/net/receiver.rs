@@ -1,14 +1,16 @@
 //! A UDP socket that reads datagrams in batches, each with its time of arrival in the kernel.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Duration;
 use std::{io, mem, ptr};
 
+use lectern_net::{Interface, ReceiveOptions, ReceiveSocket};
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
+use socket2::{SockRef, Socket};
 
-use super::Interface;
 use super::arrival::{Arrival, Backlog, ClockReading, KernelMetadata, QUEUEING_TOLERANCE};
+use super::overflow::{OverflowCounter, QueueSample};
 use crate::clock::{Micros, SECOND, read_host_clock};
 
 const BATCH_LENGTH: usize = 12;
@@ -22,12 +24,12 @@ type ControlBuffer = [libc::cmsghdr; 4];
 
 /// A non-blocking UDP socket with kernel receive timestamps.
 pub struct DatagramReceiver {
-    socket: Socket,
+    socket: ReceiveSocket,
     /// Zeroed pages that become resident only as far as datagrams fill them.
     buffers: Vec<u8>,
     backlog: Backlog,
-    /// The drops of the sockets that this one replaced.
-    pub(crate) previous_drop_count: u64,
+    overflows: OverflowCounter,
+    last_arrival_time: Micros,
 }
 
 impl DatagramReceiver {
@@ -37,36 +39,38 @@ impl DatagramReceiver {
         interface: Option<&Interface>,
         buffer_bytes: u32,
     ) -> io::Result<Self> {
-        let socket = Socket::new(
-            Domain::for_address(address),
-            Type::DGRAM.nonblocking(),
-            None,
-        )?;
-        socket.set_recv_buffer_size(buffer_bytes as usize)?;
-        socket.set_reuse_address(address.ip().is_multicast())?;
-        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-        setsockopt(&socket, sockopt::RxqOvfl, &1)?;
-        if let Some(interface) = interface {
-            interface.restrict_socket(&socket, address.ip())?;
-        }
-        join_group(
-            &socket,
-            address.ip(),
-            interface.map_or(0, |interface| interface.index),
-        )?;
-        socket.bind(&address.into())?;
-        Ok(Self {
-            socket,
-            buffers: vec![0; BATCH_LENGTH * BUFFER_BYTES],
-            backlog: Backlog::starting_at(ClockReading::read()),
-            previous_drop_count: 0,
+        Self::open(ReceiveOptions {
+            interface: interface.cloned(),
+            ..ReceiveOptions::new(address.into(), buffer_bytes as usize)
         })
     }
 
-    /// Joins the multicast group `ip` on the interface that the routing table selects now.
-    pub(crate) fn rejoin_group(&self, ip: IpAddr) {
-        // This fails if the socket is already a member there, or if there is no route.
-        _ = join_group(&self.socket, ip, 0);
+    pub(crate) fn open(options: ReceiveOptions) -> io::Result<Self> {
+        Ok(Self {
+            socket: ReceiveSocket::bind(ReceiveOptions {
+                configure_socket,
+                ..options
+            })?,
+            buffers: vec![0; BATCH_LENGTH * BUFFER_BYTES],
+            backlog: Backlog::starting_at(ClockReading::read()),
+            overflows: OverflowCounter::default(),
+            last_arrival_time: read_host_clock(),
+        })
+    }
+
+    pub(crate) fn get_interface(&self) -> Option<&Interface> {
+        self.socket.get_interface()
+    }
+
+    /// Follows a change of the interface or the route, and returns whether that replaced the socket.
+    pub(crate) fn restore_socket(&mut self) -> io::Result<bool> {
+        let silence_micros = (read_host_clock() - self.last_arrival_time).max(0);
+        let silence = Duration::from_micros(silence_micros.cast_unsigned());
+        let is_replaced = self.socket.restore_socket(silence)?;
+        if is_replaced {
+            self.overflows.restart_counting();
+        }
+        Ok(is_replaced)
     }
 
     /// Calls `handle_datagram(read_time, arrival_time, datagram)`, in host time, until the queue is empty.
@@ -82,10 +86,12 @@ impl DatagramReceiver {
         for _ in 0..MAX_BATCH_COUNT {
             let mut entries = [Default::default(); BATCH_LENGTH];
             let start_time = read_host_clock();
+            (self.overflows).record_sample(QueueSample::read(self.socket.get_socket()));
             let count = self.receive_batch(&mut entries);
             let now = ClockReading::read();
             let buffers = self.buffers.chunks_exact_mut(BUFFER_BYTES);
             for (&(length, metadata), buffer) in entries[..count].iter().zip(buffers) {
+                self.last_arrival_time = now.host_time;
                 self.backlog.push_datagram(
                     metadata,
                     now,
@@ -127,7 +133,7 @@ impl DatagramReceiver {
         }
         // SAFETY: Each header points to its own live buffers of the stated lengths.
         let result = unsafe {
-            let descriptor = self.socket.as_raw_fd();
+            let descriptor = self.as_fd().as_raw_fd();
             libc::recvmmsg(
                 descriptor,
                 headers.as_mut_ptr(),
@@ -141,44 +147,35 @@ impl DatagramReceiver {
         for (index, entry) in entries[..count].iter_mut().enumerate() {
             let header = &headers[index];
             // SAFETY: The kernel has filled the header's control buffer, which is still alive.
-            *entry = (header.msg_len as usize, unsafe {
-                read_metadata(&header.msg_hdr)
-            });
+            let (wall_time, drop_count) = unsafe { read_metadata(&header.msg_hdr) };
+            let length = header.msg_len as usize;
+            let metadata = KernelMetadata {
+                wall_time,
+                follows_overflow: self.overflows.record_datagram(length, drop_count),
+            };
+            *entry = (length, metadata);
         }
         count
     }
 
-    /// Returns the number of datagrams that the kernel dropped at this socket.
+    /// Returns the number of datagrams that found the receive buffer full, as of the last read.
     pub fn get_drop_count(&self) -> u64 {
-        let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let mut length = size_of_val(&values) as libc::socklen_t;
-        // SAFETY: `values` is writable for `length` bytes. A failure leaves it zeroed.
-        unsafe {
-            let (descriptor, output) = (self.socket.as_raw_fd(), values.as_mut_ptr().cast());
-            libc::getsockopt(
-                descriptor,
-                libc::SOL_SOCKET,
-                libc::SO_MEMINFO,
-                output,
-                &mut length,
-            );
-        }
-        self.previous_drop_count + u64::from(values[libc::SK_MEMINFO_DROPS as usize])
+        self.overflows.overflow_count
     }
 
     /// Returns the size of the receive buffer that the kernel granted.
     pub fn get_buffer_bytes(&self) -> usize {
-        self.socket.recv_buffer_size().unwrap_or(0)
+        SockRef::from(self).recv_buffer_size().unwrap_or(0)
     }
 }
 
-/// Reads the control messages of a received datagram. The kernel omits a drop count of zero.
+/// Returns the wall time and the drop count of a received datagram. The kernel omits a count of zero.
 ///
 /// # Safety
 ///
 /// `header` must describe a live control buffer that the kernel has filled.
-unsafe fn read_metadata(header: &libc::msghdr) -> KernelMetadata {
-    let mut metadata = KernelMetadata::default();
+unsafe fn read_metadata(header: &libc::msghdr) -> (Micros, u32) {
+    let (mut wall_time, mut drop_count) = (0, 0);
     // SAFETY: The macros stay inside the buffer, and each payload has the type that its header names.
     unsafe {
         let mut next_message = libc::CMSG_FIRSTHDR(header);
@@ -187,40 +184,27 @@ unsafe fn read_metadata(header: &libc::msghdr) -> KernelMetadata {
             match (message.cmsg_level, message.cmsg_type) {
                 (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
                     let time = data.cast::<libc::timespec>().read_unaligned();
-                    metadata.wall_time =
-                        time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
+                    wall_time = time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
                 }
                 (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => {
-                    metadata.drop_count = data.cast::<u32>().read_unaligned()
+                    drop_count = data.cast::<u32>().read_unaligned()
                 }
                 _ => {}
             }
             next_message = libc::CMSG_NXTHDR(header, next_message);
         }
     }
-    metadata
+    (wall_time, drop_count)
 }
 
 impl AsFd for DatagramReceiver {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.socket.get_socket().as_fd()
     }
 }
 
-/// Joins `ip` if it is a multicast group, and excludes the groups that other sockets joined.
-fn join_group(socket: &Socket, ip: IpAddr, interface_index: u32) -> io::Result<()> {
-    match ip {
-        IpAddr::V4(_) => socket.set_multicast_all_v4(false)?,
-        IpAddr::V6(_) => socket.set_multicast_all_v6(false)?,
-    }
-    let result = match ip {
-        _ if !ip.is_multicast() => Ok(()),
-        IpAddr::V4(group) => {
-            socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface_index))
-        }
-        IpAddr::V6(group) => socket.join_multicast_v6(&group, interface_index),
-    };
-    result.map_err(|error| {
-        io::Error::other(format!("cannot join the group; check --interface: {error}"))
-    })
+fn configure_socket(socket: &Socket) -> io::Result<()> {
+    setsockopt(socket, sockopt::ReceiveTimestampns, &true)?;
+    setsockopt(socket, sockopt::RxqOvfl, &1)?;
+    socket.set_nonblocking(true)
 }
