@@ -5,5 +5,6 @@ mod event;
 pub mod literal;
 mod position;
 pub mod record;
+pub mod repair;
 
 pub use position::{LogPosition, MAX_LOG_BYTES};

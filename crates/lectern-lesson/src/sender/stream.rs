@@ -1,0 +1,164 @@
+//! The packets of one window: its equations, column after column, and repeats of the window.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lectern_wire::lesson::repair::{
+    Equation, GROWING_LOG_COUNT, MAX_GROWTH_BYTES, Window, get_column_count, get_window_id,
+};
+use rlnc_simdx::kernel::axpy;
+
+use crate::code::{Round, get_symbol_positions, split_symbols};
+use crate::logs::Logs;
+use crate::{LessonStorage, SYMBOL_BYTES};
+
+/// Equations are computed for this many adjacent columns at once, so each row takes one read.
+const BATCH_COLUMN_COUNT: u8 = 16;
+/// A window is repeated after this many equations, and a new one also twice before that.
+const WINDOW_INTERVAL_COUNT: u64 = 32;
+const EARLY_REPEAT_COUNTS: [u64; 2] = [4, 12];
+
+#[derive(Debug)]
+pub(super) struct Stream {
+    window: Option<Arc<Window>>,
+    window_body: Vec<u8>,
+    /// The number of equations that were computed for `window`.
+    equation_count: u64,
+    round_number: u32,
+    next_column: u8,
+    bodies: VecDeque<Vec<u8>>,
+}
+
+impl Stream {
+    pub fn new(first_round_number: u32) -> Self {
+        Self {
+            window: None,
+            window_body: Vec::new(),
+            equation_count: 0,
+            round_number: first_round_number,
+            next_column: 0,
+            bodies: VecDeque::new(),
+        }
+    }
+
+    pub fn get_window(&self) -> Option<&Window> {
+        self.window.as_deref()
+    }
+
+    /// Returns the number of rounds since the window was set.
+    pub fn get_round_count(&self) -> u64 {
+        let column_count = self
+            .get_window()
+            .map_or(1, |window| get_column_count(window.layer));
+        self.equation_count / u64::from(column_count)
+    }
+
+    /// Replaces the window. Equations that are already computed are still sent.
+    pub fn set_window(&mut self, window: Option<Window>) {
+        self.window = window
+            .filter(|window| !window.logs.is_empty())
+            .map(Arc::new);
+        self.window_body = self.get_window().map(Window::to_bytes).unwrap_or_default();
+        self.equation_count = 0;
+    }
+
+    /// Drops the window and the equations that are already computed.
+    pub fn clear(&mut self) {
+        self.set_window(None);
+        self.bodies.clear();
+    }
+
+    /// Returns the next body. With `is_growing`, it includes what was appended to the window's logs.
+    pub fn build_packet<S: LessonStorage>(
+        &mut self,
+        logs: &mut Logs<S>,
+        is_growing: bool,
+    ) -> Option<Vec<u8>> {
+        let window = self.window.clone()?;
+        // A small window leaves columns empty, and a failed read leaves a batch out.
+        for _ in 0..get_column_count(window.layer) / BATCH_COLUMN_COUNT {
+            if !self.bodies.is_empty() {
+                break;
+            }
+            let round = Round {
+                growth_bytes: match is_growing {
+                    true => measure_growth(logs, &window),
+                    false => Default::default(),
+                },
+                window: Arc::clone(&window),
+                number: self.round_number,
+            };
+            self.compute_batch(logs, &round);
+            self.next_column += BATCH_COLUMN_COUNT;
+            if self.next_column == get_column_count(window.layer) {
+                (self.next_column, self.round_number) = (0, self.round_number.wrapping_add(1));
+            }
+        }
+        self.bodies.pop_front()
+    }
+
+    fn compute_batch<S: LessonStorage>(&mut self, logs: &mut Logs<S>, round: &Round) {
+        let columns = self.next_column..self.next_column + BATCH_COLUMN_COUNT;
+        let mut symbols = vec![None; columns.len()];
+        let mut buffer = vec![0; columns.len() * SYMBOL_BYTES];
+        for selection in round.iter_logs() {
+            for range in selection.iter_ranges(columns.clone()) {
+                let mut bytes = &mut buffer[..(range.end - range.start) as usize];
+                if !logs.read(selection.log, range.start, bytes) {
+                    return;
+                }
+                for part in split_symbols(range) {
+                    let positions = get_symbol_positions(&part);
+                    let source;
+                    (source, bytes) = bytes.split_at_mut(positions.len());
+                    let index = usize::from(selection.get_column(part.start) - columns.start);
+                    let symbol = symbols[index].get_or_insert([0; SYMBOL_BYTES]);
+                    axpy(
+                        selection.get_coefficient(part.start),
+                        source,
+                        &mut symbol[positions],
+                    );
+                }
+            }
+        }
+        let window_id = get_window_id(&self.window_body);
+        for (column, symbol) in columns.zip(&symbols) {
+            let Some(symbol) = symbol else {
+                continue;
+            };
+            if self.equation_count.is_multiple_of(WINDOW_INTERVAL_COUNT)
+                || EARLY_REPEAT_COUNTS.contains(&self.equation_count)
+            {
+                self.bodies.push_back(self.window_body.clone());
+            }
+            let equation = Equation {
+                window_id,
+                round: round.number,
+                column,
+                growth_bytes: round.growth_bytes,
+                symbol,
+            };
+            self.bodies.push_back(equation.to_bytes());
+            self.equation_count += 1;
+        }
+    }
+}
+
+/// Returns the number of public bytes that directly follow each of the first logs of `window`.
+pub(super) fn measure_growth<S: LessonStorage>(
+    logs: &Logs<S>,
+    window: &Window,
+) -> [u32; GROWING_LOG_COUNT] {
+    std::array::from_fn(|index| {
+        let measure = || {
+            let window_log = window.logs.get(index)?;
+            let end = window_log.get_extent().end;
+            let log = logs.get_log(window_log.turn.get_log(window.layer))?;
+            let range = log
+                .iter_public(end..end + u64::from(MAX_GROWTH_BYTES))
+                .next()?;
+            (range.start == end).then_some((range.end - end) as u32)
+        };
+        measure().unwrap_or(0)
+    })
+}
