@@ -120,7 +120,7 @@ fn empty_station_learns_and_receives_hundreds_of_turns() {
     network.add_outage(1, 0..620);
     network.run_until(620);
     network.stations[0].repair = REPAIRER;
-    network.wait_until_repaired(1, &Layer::ALL, 300.0);
+    network.wait_until_repaired(1, &Layer::ALL, 150.0);
     let [sender, listener] = [0, 1].map(|index| &network.stations[index].engine);
     for expected in sender.iter_turns() {
         let turn = listener.get_turn(expected.id).unwrap();
