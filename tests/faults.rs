@@ -15,6 +15,7 @@ use lectern_trace::{
 use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
 use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
+use support::verdict::assert_simulation_passes;
 use support::{get_core_count, report_skipped};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
@@ -277,6 +278,23 @@ fn promises_hold_for_1000_stations_under_faults() {
 #[ignore = "takes 32 cores for over 2 minutes, so only scripts/test runs it"]
 fn default_codec_keeps_the_promises_for_1000_stations() {
     play_1000_stations(CodecChoice::Auto);
+}
+
+#[test]
+#[ignore = "takes minutes, so only scripts/test runs it"]
+fn promises_hold_for_1000_simulated_stations_under_faults() {
+    simulate_1000_stations(CodecChoice::H264);
+}
+
+#[test]
+#[ignore = "takes minutes, so only scripts/test runs it"]
+fn default_codec_keeps_the_promises_for_1000_simulated_stations() {
+    simulate_1000_stations(CodecChoice::Auto);
+}
+
+fn simulate_1000_stations(codec: CodecChoice) {
+    let _cores = support::reserve_cores(2);
+    assert_simulation_passes(select_codec(load_scenario("faults-1000"), codec));
 }
 
 fn play_1000_stations(codec: CodecChoice) {

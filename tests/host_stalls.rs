@@ -1,255 +1,167 @@
-//! A stall of the host excuses only the recorded failures, at its own time, and Lectern's own load is no stall.
+//! A station's own delay fails a run, and only a stall that the host causes makes it invalid.
 
 mod support;
 
-use std::ops::Range;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use lectern_check::{Report, Violation};
-use lectern_sim::explore::simulate_and_check;
+use lectern_check::Report;
+use lectern_stalls::Process;
+use lectern_test_runner::list_allowed_cores;
 use lectern_trace::scenario::Scenario;
-use lectern_trace::{MILLISECOND, Micros, SECOND, read_observer_clock};
-use support::known_failure::{expect_stall, list_new_violations, print_notice};
+use lectern_trace::{RunnerEvent, SECOND};
+use lectern_types::MediaKind;
+use nix::sched::{CpuSet, sched_setaffinity};
+use nix::unistd::Pid;
 use support::run::ScenarioRun;
-use support::stalls::{
-    Detector, Stall, bind_real_time_thread, list_stalls, measure_stalled_time, start_stall_monitor,
-};
+use support::stalls::{judge_timing_violation, start_stall_monitor};
+use support::verdict::{assert_simulation_passes, list_failures};
+use support::{get_core_count, report_skipped, reserve_cores, spawn_process, wait_until};
 
-/// Returns the report of a run of 100 s with `violations`, each a check, a time and a message.
-fn create_report(station_count: u32, violations: &[(&str, f64, &str)]) -> Report {
-    let scenario = Scenario::parse("duration_s = 100\nstation_count = 1").unwrap();
-    let mut report = simulate_and_check(&scenario).unwrap();
-    report.station_count = station_count;
-    for &(check, time_s, message) in violations {
-        let mut tallies = report.promises.iter_mut().chain(&mut report.checks);
-        let (_, tally) = tallies.find(|(name, _)| *name == check).unwrap();
-        tally.violations += 1;
-        report.violations.push(Violation {
-            check: check.to_owned(),
-            time_s,
-            message: message.to_owned(),
-        });
+const SCENARIO: &str = r#"
+    duration_s = 16
+    station_count = 2
+    channel = { profile = "clear" }
+    event = [{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }]"#;
+const SPEAKER_TRACE: &str = "station-0-0.trace";
+const LISTENER_TRACE: &str = "station-1-0.trace";
+
+/// Returns the violations of a finished run that no stall explains, after asserting that it lost audio.
+fn list_run_failures(run: &ScenarioRun) -> Vec<String> {
+    let directory = run.get_output_directory();
+    let report = Report::load(&directory).unwrap();
+    assert_ne!(report.promises["media_continuity"].violations, 0);
+    list_failures(&report, &directory, &[])
+}
+
+/// Asserts that the run fails if the station of `trace_name` performs `action`, with all processes on `core_count` cores.
+fn assert_own_delay_fails(trace_name: &str, action: &str, core_count: usize) {
+    let _cores = reserve_cores(core_count);
+    let run = ScenarioRun::prepare(SCENARIO);
+    let shim_path = run.get_output_directory().with_file_name("shim.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "tests/stall_shim.c", "-o"]);
+    assert!(compiler.arg(&shim_path).status().unwrap().success());
+    let mut command = run.create_command();
+    command.env("LD_PRELOAD", shim_path);
+    command.envs([("STALL_TRACE", trace_name), ("STALL_ACTION", action)]);
+    assert!(!command.output().unwrap().status.success());
+    let failures = list_run_failures(&run);
+    let is_lost_audio = |failure: &String| failure.starts_with("media_continuity");
+    assert!(failures.iter().any(is_lost_audio), "{failures:#?}");
+}
+
+#[test]
+fn sleep_in_a_listener_fails() {
+    assert_own_delay_fails(LISTENER_TRACE, "sleep", 2);
+}
+
+#[test]
+fn sleep_in_a_speaker_fails() {
+    assert_own_delay_fails(SPEAKER_TRACE, "sleep", 2);
+}
+
+#[test]
+fn busy_loop_in_a_speaker_fails() {
+    assert_own_delay_fails(SPEAKER_TRACE, "spin", 2);
+}
+
+/// The loop has real-time priority, so the speaker and the bus wait for the one core.
+#[test]
+fn busy_loop_in_a_listener_fails_although_others_wait_behind_it() {
+    assert_own_delay_fails(LISTENER_TRACE, "spin", 1);
+}
+
+fn pin_thread(thread_id: u32, core: usize) {
+    let mut mask = CpuSet::new();
+    mask.set(core).unwrap();
+    sched_setaffinity(Pid::from_raw(thread_id as i32), &mask).unwrap();
+}
+
+/// Gives the calling thread the highest priority, and returns whether the host allows that.
+fn request_highest_priority() -> bool {
+    let parameters = libc::sched_param { sched_priority: 99 };
+    // SAFETY: `parameters` is a valid `sched_param`, and the ID 0 selects the calling thread.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &parameters) == 0 }
+}
+
+/// Asserts that stalls explain the run in which a foreign thread takes the core of one process for 300 ms.
+fn assert_occupied_core_is_invalid(is_victim: impl Fn(&Process) -> bool) {
+    let _cores = reserve_cores(2);
+    if get_core_count() < 2 || !thread::spawn(request_highest_priority).join().unwrap() {
+        return report_skipped("needs two cores and real-time priority");
     }
-    report
-}
-
-fn create_stall(core: usize, time_s: i64, duration_ms: i64) -> Stall {
-    Stall {
-        detector: Detector::Probe(core),
-        span: time_s * SECOND..time_s * SECOND + duration_ms * MILLISECOND,
+    let run = ScenarioRun::prepare(SCENARIO);
+    let mut runner = spawn_process(run.create_command().stdout(Stdio::null()));
+    let directory = run.get_output_directory().to_str().unwrap().to_owned();
+    wait_until("the scenario starts", Duration::from_secs(30), || {
+        let has_log = lectern_trace::Evidence::open(directory.as_ref()).is_ok();
+        let mut records = has_log.then(|| run.read_runner_log())?.into_iter();
+        records.find(|record| matches!(record.event, RunnerEvent::Start(_)))
+    });
+    thread::sleep(Duration::from_secs(11));
+    let victim_id = start_stall_monitor().inspect_processes(|processes| {
+        let is_in_run = |process: &&Process| process.arguments.concat().contains(&directory);
+        let mut candidates = processes.iter().filter(is_in_run);
+        candidates.find(|process| is_victim(process)).unwrap().id
+    });
+    let core = *list_allowed_cores().last().unwrap();
+    for entry in std::fs::read_dir(format!("/proc/{victim_id}/task")).unwrap() {
+        let name = entry.unwrap().file_name();
+        pin_thread(name.to_str().unwrap().parse().unwrap(), core);
     }
-}
-
-const LOST_AUDIO: &str = "From 20.000 to 23.000 s, station 6 output under 95% of the audio of station 0: 280 of the 300 frames due in the first 3 s.";
-
-#[test]
-fn stall_explains_only_the_recorded_failures_of_its_own_time_and_size() {
-    let late_frame = "station 1 played frame 9 of station 0 460 ms after its capture (limit: 400 ms), according to its own log.";
-    let old_frame =
-        "station 1 played frame 9 of station 0 after frame 9, according to its own log.";
-    let no_audio = LOST_AUDIO.replace("280 of", "0 of");
-    let late_view =
-        "From 20.000 to 20.300 s, station 1 showed slot 2 as free, but its last 3 s were clear.";
-    let wrong_view =
-        "From 20.000 to 20.001 s, station 1 showed slot 2, but that station had not won it.";
-    let late_output = "station 3 sent frame 9 on its RTP output 242.7 ms after it logged it.";
-    let wrong_output = "station 3 sent a frame with hash 01 on its RTP port, but its log has none.";
-    let late_bus = "The bus stalled and delivered packets 240 ms late.";
-    let slow_bus = "The 99th percentile of the bus's lateness is 35.4 ms (limit: 20 ms).";
-    let slow_encoder = "The video encoder of station 0 fell behind and skipped 90 of 325 frames.";
-    for (check, message, stall_time_s, stall_ms, expected_count) in [
-        ("media_continuity", LOST_AUDIO, 22, 100, 0),
-        ("media_continuity", LOST_AUDIO, 22, 99, 1),
-        ("media_continuity", LOST_AUDIO, 25, 300, 1),
-        ("media_continuity", LOST_AUDIO, 16, 300, 0),
-        ("media_continuity", LOST_AUDIO, 15, 300, 1),
-        ("media_continuity", &no_audio, 22, 300, 1),
-        ("audio_playout", late_frame, 20, 30, 0),
-        ("audio_playout", late_frame, 20, 29, 1),
-        ("audio_playout", old_frame, 20, 300, 1),
-        ("agreement", late_view, 20, 150, 0),
-        ("agreement", late_view, 20, 149, 1),
-        ("agreement", late_view, 15, 300, 1),
-        ("agreement", wrong_view, 20, 300, 1),
-        ("observer_agreement", late_output, 20, 200, 0),
-        ("observer_agreement", wrong_output, 20, 300, 1),
-        ("host_overload", late_bus, 20, 120, 0),
-        ("host_overload", late_bus, 20, 119, 1),
-        ("host_overload", slow_bus, 60, 500, 0),
-        ("host_overload", slow_bus, 60, 499, 1),
-        ("host_overload", slow_encoder, 60, 900, 0),
-        ("host_overload", slow_encoder, 60, 899, 1),
-        ("late_join", "", 20, 300, 1),
-        ("single_sender", "", 20, 300, 1),
-        ("frame_integrity", "", 20, 300, 1),
-        ("floor_stability", "", 20, 300, 1),
-        ("poll_tally", "", 20, 300, 1),
-    ] {
-        let report = create_report(10, &[(check, 20.0, message)]);
-        let count = list_new_violations(&report, &[create_stall(0, stall_time_s, stall_ms)]).len();
-        assert_eq!(
-            count, expected_count,
-            "{check} {message} {stall_time_s} {stall_ms}"
-        );
-    }
-}
-
-#[test]
-fn lasting_loss_needs_more_stalls_than_a_short_one() {
-    let message = LOST_AUDIO
-        .replace("23.000", "26.500")
-        .replace("280 of", "240 of");
-    let report = create_report(10, &[("media_continuity", 20.0, &message)]);
-    for (stall_ms, expected_count) in [(150, 1), (200, 0)] {
-        let count = list_new_violations(&report, &[create_stall(0, 22, stall_ms)]).len();
-        assert_eq!(count, expected_count);
-    }
-}
-
-#[test]
-fn stalls_add_up_only_on_one_core() {
-    let report = create_report(10, &[("media_continuity", 20.0, LOST_AUDIO)]);
-    for (second_core, expected_count) in [(0, 0), (1, 1)] {
-        let stalls = [create_stall(0, 20, 60), create_stall(second_core, 21, 60)];
-        assert_eq!(list_new_violations(&report, &stalls).len(), expected_count);
-    }
-}
-
-#[test]
-fn overload_without_a_stall_is_known_only_among_1000_stations() {
-    let message = LOST_AUDIO.replace("280 of", "200 of");
-    for (station_count, check, overload_time_s, expected_count) in [
-        (1000, "media_continuity", 22.0, 0),
-        (1000, "media_continuity", 60.0, 1),
-        (1000, "late_join", 20.0, 1),
-        (1000, "single_sender", 20.0, 1),
-        (10, "media_continuity", 22.0, 2),
-    ] {
-        let violations = [
-            (check, 20.0, &*message),
-            ("host_overload", overload_time_s, ""),
-        ];
-        let count = list_new_violations(&create_report(station_count, &violations), &[]).len();
-        assert_eq!(count, expected_count, "{station_count} {violations:?}");
-    }
-}
-
-#[test]
-fn brief_loss_near_a_short_stall_is_known_only_for_a_few_of_1000_stations() {
-    for (station_count, old_text, new_text, stall_time_s, loss_count, expected_count) in [
-        (1000, "280 of", "256 of", 20, 300, 0),
-        (1000, "280 of", "256 of", 20, 301, 301),
-        (1000, "280 of", "256 of", 60, 1, 1),
-        (1000, "280 of", "254 of", 20, 1, 1),
-        (1000, "23.000", "26.100", 20, 1, 1),
-        (999, "280 of", "284 of", 20, 1, 1),
-    ] {
-        let message = LOST_AUDIO.replace(old_text, new_text);
-        let losses = vec![("media_continuity", 20.0, &*message); loss_count];
-        let report = create_report(station_count, &losses);
-        let count = list_new_violations(&report, &[create_stall(0, stall_time_s, 20)]).len();
-        assert_eq!(count, expected_count, "{message} {stall_time_s}");
-    }
-}
-
-#[test]
-fn one_stalled_core_explains_no_flood_of_violations() {
-    for (total_count, expected_count) in [(300, 0), (301, 301)] {
-        let losses = vec![("media_continuity", 20.0, LOST_AUDIO); total_count];
-        let stalls = [create_stall(0, 20, 300), create_stall(1, 20, 99)];
-        let count = list_new_violations(&create_report(1000, &losses), &stalls).len();
-        assert_eq!(count, expected_count);
-    }
-}
-
-#[test]
-fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
-    for (end_s, reason, record_count, expected_count) in [
-        (81.874, "that holder had been silent for 1870 ms", 1, 0),
-        (81.874, "that holder had been silent for 1870 ms", 21, 21),
-        (82.090, "that holder had been silent for 1870 ms", 1, 1),
-        (81.874, "that holder had been silent for 1400 ms", 1, 1),
-        (81.874, "that holder had been silent for 8 s", 1, 1),
-        (81.874, "that station had not won it", 1, 1),
-    ] {
-        let message = format!(
-            "From 81.871 to {end_s} s, station 130 showed slot 2 as \"station-3\" (grant 2-223788345692d90d, silence_ms 1003), but {reason}."
-        );
-        let report = create_report(1000, &vec![("agreement", 81.871, &*message); record_count]);
-        let count = list_new_violations(&report, &[]).len();
-        assert_eq!(count, expected_count, "{message}");
-    }
-}
-
-#[test]
-fn stall_explains_no_long_violation() {
-    let stalls = [create_stall(0, 20, 300), create_stall(0, 60, 300)];
-    let long = ("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
-    let report = create_report(1000, &[long]);
-    assert_eq!(list_new_violations(&report, &stalls).len(), 1);
-}
-
-#[test]
-fn violation_past_the_listed_ones_is_judged_by_its_own_size() {
-    let stalls = [create_stall(0, 20, 100)];
-    let no_audio = LOST_AUDIO.replace("280 of", "0 of");
-    let violations = [LOST_AUDIO, &no_audio].map(|message| ("media_continuity", 20.0, message));
-    let mut report = create_report(10, &violations);
-    report.further_violations = report.violations.split_off(1);
-    assert_eq!(
-        list_new_violations(&report, &stalls),
-        report.further_violations
-    );
-
-    // The tally still counts the violation that the report has dropped.
-    report.further_violations.clear();
-    assert_eq!(list_new_violations(&report, &stalls).len(), 1);
-}
-
-#[test]
-#[should_panic(expected = "no stall explains [Violation { check: \"floor_progress\"")]
-fn run_that_fails_in_another_way_is_no_known_failure() {
-    let text = r#"
-        duration_s = 12
-        station_count = 1
-        channel = { profile = "clear", corrupt_percent = 100 }
-        event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
-    ScenarioRun::assert_passes(&Scenario::parse(text).unwrap());
-}
-
-#[test]
-#[should_panic(
-    expected = "a frame was lost. That takes a stall of 0 ms, and the host stalled for 0 ms"
-)]
-fn failure_without_a_stall_is_no_known_failure() {
-    expect_stall(0..SECOND, 0, "a frame was lost");
-}
-
-/// Keeps one core busy for 100 ms at a real-time `priority`, and returns that span and the core's measured stall.
-fn occupy_core(priority: i32) -> Option<(Range<Micros>, Micros)> {
-    let occupy = move || {
-        let core = nix::sched::sched_getcpu().unwrap();
-        bind_real_time_thread(core, priority).then_some(())?;
-        let start_time = read_observer_clock();
-        while read_observer_clock() < start_time + 100 * MILLISECOND {}
-        Some((core, start_time..read_observer_clock()))
+    let occupy_core = move || {
+        pin_thread(0, core);
+        assert!(request_highest_priority());
+        let start_time = Instant::now();
+        while start_time.elapsed() < Duration::from_millis(300) {}
     };
-    let (core, span) = std::thread::spawn(occupy).join().unwrap()?;
-    let mut stalls = list_stalls(0, &span);
-    stalls.retain(|stall| stall.detector == Detector::Probe(core));
-    let stalled_time = measure_stalled_time(&stalls, &span);
-    Some((span, stalled_time))
+    thread::spawn(occupy_core).join().unwrap();
+    assert!(!runner.wait().unwrap().success());
+    assert_eq!(list_run_failures(&run), [""; 0]);
+}
+
+fn has_argument(process: &Process, suffix: &str) -> bool {
+    (process.arguments.iter()).any(|argument| argument.ends_with(suffix))
 }
 
 #[test]
-fn monitor_measures_a_blocked_core_and_no_load_at_the_priority_of_a_station() {
-    let _cores = support::reserve_cores(support::get_core_count());
+fn occupied_core_of_a_listener_makes_the_run_invalid() {
+    assert_occupied_core_is_invalid(|process| has_argument(process, LISTENER_TRACE));
+}
+
+#[test]
+fn occupied_core_of_a_speaker_makes_the_run_invalid() {
+    assert_occupied_core_is_invalid(|process| has_argument(process, SPEAKER_TRACE));
+}
+
+#[test]
+fn occupied_core_of_the_bus_makes_the_run_invalid() {
+    assert_occupied_core_is_invalid(|process| has_argument(process, "input.toml"));
+}
+
+const UNWINNABLE_SCENARIO: &str = r#"
+    duration_s = 12
+    station_count = 1
+    channel = { profile = "clear", corrupt_percent = 100 }
+    event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
+
+#[test]
+#[should_panic(expected = "no stall explains 4 violations:\nfloor_progress")]
+fn violation_that_is_no_matter_of_timing_fails() {
+    ScenarioRun::assert_passes(&Scenario::parse(UNWINNABLE_SCENARIO).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "in the simulator")]
+fn scenario_that_fails_in_the_simulator_cannot_be_invalid() {
+    assert_simulation_passes(Scenario::parse(UNWINNABLE_SCENARIO).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "a frame was lost. That takes a stall of 0 ms, and the host stalled no")]
+fn violation_without_a_stall_fails() {
     start_stall_monitor();
-    // The first call outlasts the start of the probes.
-    let (Some(_), Some((span, stalled_time))) = (occupy_core(1), occupy_core(99)) else {
-        return print_notice("NOT RUN on this host, which allows no real-time priority");
-    };
-    // The host may stall by itself during some of these.
-    assert!((0..10).any(|_| occupy_core(1).unwrap().1 < 50 * MILLISECOND));
-    assert!(stalled_time >= 90 * MILLISECOND, "{stalled_time} µs");
-    expect_stall(span, 90 * MILLISECOND, "this test's own stall");
+    judge_timing_violation("a frame was lost", &[MediaKind::Audio], 0..SECOND, 0);
 }

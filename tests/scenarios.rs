@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::Scenario;
-use support::known_failure::expect_failure_in_stalls;
 use support::run::{ScenarioRun, load_scenario, reduce_media};
 use support::stalls::start_stall_monitor;
+use support::verdict::judge_failed_run;
 use support::{
     PortAllocator, Signal, count_processes, create_command, reserve_cores, spawn_process,
     wait_until,
@@ -84,7 +84,7 @@ fn second_run_keeps_the_first_and_records_its_own_seed() {
             .args(["--seed", seed])
             .output()
             .unwrap();
-        run.check_outcome(output.status, &format!("{output:?}"));
+        run.check_outcome(output.status, &format!("{output:?}"), &[]);
     }
     for (subdirectory, expected_seed) in [("previous-1", 7), (".", 8)] {
         let directory = run.get_output_directory().join(subdirectory);
@@ -108,7 +108,8 @@ fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
     std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
     start_stall_monitor();
     let output = create_command("explore")
-        .args("--real --scenario input.toml --count 1 --output output".split(' '))
+        .args("--real --scenario input.toml --count 1 --output".split(' '))
+        .arg(directory.path().join("output"))
         .current_dir(&directory)
         .output()
         .unwrap();
@@ -116,7 +117,7 @@ fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
     if !output.status.success() {
         let evidence = entries.find(|entry| entry.as_ref().unwrap().path().is_dir());
         let text = format!("{output:?}");
-        return expect_failure_in_stalls(&evidence.expect(&text).unwrap().path(), &text);
+        return judge_failed_run(&evidence.expect(&text).unwrap().path(), &[], &text);
     }
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(text.contains("1 of 1 scenarios passed"), "{text}");
@@ -170,9 +171,10 @@ fn play_on_two_hosts(text: &str) -> [ScenarioRun; 2] {
         );
         (process, run)
     });
+    let directories = hosts.each_ref().map(|(_, run)| run.get_output_directory());
     hosts.map(|(mut process, mut run)| {
         let summary = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
-        run.check_outcome(process.wait().unwrap(), &summary);
+        run.check_outcome(process.wait().unwrap(), &summary, &directories);
         run
     })
 }

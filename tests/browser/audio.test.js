@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, getMedian, launchBrowser, openConsole, readAudioLevels } from "./support/browser.js";
 import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 const PLAYOUT_DELAY_MS = 400;
 const MAX_CONSOLE_BUFFER_MS = 40;
@@ -97,7 +97,7 @@ describe("audio in rain", () => {
     assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS);
     for (const [index, sizeMs] of bufferSizes.entries()) {
       const time = sampleTimes[index];
-      await assertNoExcess(sizeMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${sizeMs} ms`, time - 2000, time);
+      await assertOnTime("audio", sizeMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${sizeMs} ms`, time - 2000, time);
     }
     assert.ok(Math.abs(videoDelay - mouthToEarDelay) <= LIP_SYNC_LIMIT_MS);
   });

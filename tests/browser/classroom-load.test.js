@@ -20,7 +20,7 @@ import { launchFirefox } from "./support/firefox.js";
 import { listAllowedCores, PRIORITY_WRAPPER } from "./support/host.js";
 import { LECTERN_PATH, Network } from "./support/network.js";
 import { CORE_COUNT, reserveCores } from "./support/runner.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 /**
  * The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall,
@@ -142,7 +142,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     context.diagnostic(JSON.stringify(full));
     for (const kind of ["audio", "screen", "video"]) assert.equal(full[kind].missed_frame_count, 0, kind);
     const shortfallMs = 1000 * (0.95 * DURATION_S - full.audio.frame_count / 4 / AUDIO_FRAMES_PER_S);
-    await assertNoExcess(shortfallMs, `a viewer got ${full.audio.frame_count} audio frames`, ...loadSpan);
+    await assertOnTime("audio", shortfallMs, `a viewer got ${full.audio.frame_count} audio frames`, ...loadSpan);
     assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
   });
 
@@ -155,7 +155,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     const extraAgeMs = full.audio.age_p99_ms - single.audio.age_p99_ms;
     // A stall reaches the 99th percentile only if it delays 1% of the frames.
     const excessMs = extraAgeMs <= MAX_EXTRA_AUDIO_AGE_MS ? 0 : extraAgeMs + 10 * DURATION_S;
-    await assertNoExcess(excessMs, `the audio is ${extraAgeMs} ms older`, ...loadSpan);
+    await assertOnTime("audio", excessMs, `the audio is ${extraAgeMs} ms older`, ...loadSpan);
     assert.ok(memoryMib <= MAX_MEMORY_MIB);
   });
 
@@ -179,7 +179,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     const heardCount = remote.audio.frame_counts_by_slot[slot];
     context.diagnostic(`another campus heard ${heardCount} of the hall's ${AUDIO_FRAMES_PER_S * DURATION_S} frames`);
     const shortfallMs = 1000 * (0.995 * DURATION_S - heardCount / AUDIO_FRAMES_PER_S);
-    await assertNoExcess(shortfallMs, `another campus heard ${heardCount} frames`, ...loadSpan);
+    await assertOnTime("audio", shortfallMs, `another campus heard ${heardCount} frames`, ...loadSpan);
     assert.ok(recording.written_bytes > 0);
     assert.deepEqual([recording.dropped_frame_count, local_drop_count], [0, 0]);
   });

@@ -24,7 +24,7 @@ import { stopClockAt, waitForInputToSettle } from "./support/campus.js";
 import { openFirefoxPage, openStudentPage, startClassroomStation, STUDENT_TOKEN } from "./support/classroom.js";
 import { launchFirefox } from "./support/firefox.js";
 import { Network } from "./support/network.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 const GENERATED_INPUTS = { "audio-input": "generated", "video-input": "generated" };
 
@@ -223,7 +223,8 @@ describe("a classroom", () => {
     const leads = frames.map(([lead]) => lead);
     context.diagnostic(`the smallest lead is ${Math.min(...leads).toFixed(1)} ms`);
     assert.ok(leads.length > 400);
-    for (const [lead, time] of frames) await assertNoExcess(-lead, `a frame had a lead of ${lead} ms`, time, time);
+    for (const [lead, time] of frames)
+      await assertOnTime("audio", -lead, `a frame had a lead of ${lead} ms`, time, time);
   });
 
   it("pages back through a deck on a phone, but not ahead of the lecturer", async () => {

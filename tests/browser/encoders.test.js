@@ -17,7 +17,7 @@ import {
 } from "./support/browser.js";
 import { PRIORITY_WRAPPER } from "./support/host.js";
 import { Network } from "./support/network.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 const LIP_SYNC_LIMIT_MS = 90;
 /** The time in which the encoder starts and the console learns the size of its bursts. */
@@ -111,13 +111,13 @@ describe("outside encoders", () => {
       context.diagnostic(`${clickTimes.length} clicks; the picture follows the sound by ${offsets.join(", ")} ms`);
       for (const time of clickTimes) {
         const nearCount = clickTimes.filter((other) => Math.abs(other - time) < 500).length;
-        await assertNoExcess(10 * nearCount, `${nearCount} clicks near ${time}`, time, time + 500);
+        await assertOnTime("audio", 10 * nearCount, `${nearCount} clicks near ${time}`, time, time + 500);
         // Only a stall before a click can have caused it.
         const recentCount = clickTimes.filter((other) => other <= time && time - other < 500).length;
-        await assertNoExcess(10 * recentCount, `${recentCount} clicks up to ${time}`, time, time);
+        await assertOnTime("audio", 10 * recentCount, `${recentCount} clicks up to ${time}`, time, time);
       }
       const silentCount = levels.filter(({ level }, index) => level + levels[index + 1]?.level < QUIET_LEVEL).length;
-      await assertNoExcess(silentCount, `${silentCount} ms were silent`, startTime, levels.at(-1).time);
+      await assertOnTime("audio", silentCount, `${silentCount} ms were silent`, startTime, levels.at(-1).time);
       assert.ok(levels.length > 0.95 * DURATION_MS && offsets.length >= 2);
       assert.ok(Math.abs(getMedian(offsets)) <= LIP_SYNC_LIMIT_MS);
     });

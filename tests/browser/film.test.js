@@ -21,7 +21,7 @@ import {
 import { waitForInputToSettle } from "./support/campus.js";
 import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 const FRAME_RATE = 25;
 const MIN_FRAME_RATE = 24;
@@ -75,7 +75,7 @@ describe("a film with its sound", () => {
         return Math.round(500 - ((position + 500) % 1000));
       });
     context.diagnostic(`${frameRate.toFixed(1)} frames/s at the canvas; the picture trails by ${offsets} ms`);
-    await assertNoExcess((5000 * (MIN_FRAME_RATE - frameRate)) / FRAME_RATE, `${frameRate} frames/s`, startTime);
+    await assertOnTime("video", (5000 * (MIN_FRAME_RATE - frameRate)) / FRAME_RATE, `${frameRate} frames/s`, startTime);
     assert.ok(offsets.length >= 4 && Math.abs(getMedian(offsets)) <= LIP_SYNC_LIMIT_MS);
     assert.ok(!hasLevel(levels, 2 * BEEP_LEVEL, Infinity), "the muted microphone is audible");
   }

@@ -16,7 +16,7 @@ import {
 } from "./support/browser.js";
 import { openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { Network } from "./support/network.js";
-import { assertNoExcess } from "./support/stalls.js";
+import { assertOnTime } from "./support/stalls.js";
 
 const LIP_SYNC_LIMIT_MS = 90;
 /** Covers the capture, the encoder and the output of a browser. */
@@ -102,7 +102,7 @@ describe("a campus in a storm", () => {
       assert.ok(soundMs > delayMs - 50 && cameraMs - soundMs <= LIP_SYNC_LIMIT_MS, summary);
       // A stall hides the start of a tone, which is then heard later.
       const isLate = soundMs >= delayMs + MAX_EXTRA_DELAY_MS || soundMs - cameraMs > LIP_SYNC_LIMIT_MS;
-      await assertNoExcess(isLate ? soundMs - Math.min(delayMs, cameraMs) : 0, summary, startTime - delayMs);
+      await assertOnTime("audio", isLate ? soundMs - Math.min(delayMs, cameraMs) : 0, summary, startTime - delayMs);
     }
   }
 

@@ -15,7 +15,7 @@ use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{LocalTime, MediaKind};
 
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
-use crate::support::known_failure::expect_stall;
+use crate::support::stalls::judge_timing_violation;
 use crate::support::wait_until;
 
 const NAL_TYPE_DELIMITER: u8 = 9;
@@ -25,14 +25,17 @@ pub fn read_time() -> LocalTime {
     LocalTime::from_micros(read_observer_clock())
 }
 
-/// Fails with `failure`, unless a stall of the host explains that frames which were due in `span` are `error_ms` short or late.
-///
-/// The stall must take half that time, because a frame passes several threads, each of which can stall on its own core.
+/// Judges `violation`, in which frames of `kinds` that were due in `span` are `delay_ms` short or late.
 #[track_caller]
-pub fn expect_stall_in_playout(span: Range<LocalTime>, error_ms: i64, failure: &str) {
+pub fn judge_playout_violation(
+    violation: &str,
+    kinds: &[MediaKind],
+    span: Range<LocalTime>,
+    delay_ms: i64,
+) {
     let capture_time = span.start - DEFAULT_PLAYOUT_DELAY;
     let span = capture_time.as_micros()..span.end.as_micros();
-    expect_stall(span, error_ms * MILLISECOND / 2, failure);
+    judge_timing_violation(violation, kinds, span, delay_ms * MILLISECOND);
 }
 
 /// Asserts that no audio frame is missing between two that are `step` frames apart and arrived at the ends of `span`.
@@ -40,8 +43,8 @@ pub fn expect_stall_in_playout(span: Range<LocalTime>, error_ms: i64, failure: &
 pub fn assert_consecutive_audio(span: Range<LocalTime>, step: i64) {
     assert!(step > 0, "a step of {step} frames");
     if step > 1 {
-        let failure = format!("{} audio frames are missing", step - 1);
-        expect_stall_in_playout(span, 10 * (step - 1), &failure);
+        let violation = format!("{} audio frames are missing", step - 1);
+        judge_playout_violation(&violation, &[MediaKind::Audio], span, 10 * step);
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
@@ -151,10 +152,14 @@ impl TestNetwork {
 
 /// Players bind the wildcard address, so a private IP address does not make their ports private.
 pub fn allocate_output_ports(address: SocketAddr) -> SocketAddr {
-    static NEXT_RANGE_INDEX: AtomicU32 = AtomicU32::new(0);
-    let range_index =
-        (std::process::id() * 37 + NEXT_RANGE_INDEX.fetch_add(1, Ordering::Relaxed)) % 300;
-    let first_port = 22_000 + range_index as u16 * 32;
+    // An abstract socket locks a range among all processes, until this one exits.
+    let lock_range = |&first_port: &u16| {
+        let name = unix::SocketAddr::from_abstract_name(format!("lectern-test-ports-{first_port}"));
+        UnixDatagram::bind_addr(&name.unwrap())
+            .map(std::mem::forget)
+            .is_ok()
+    };
+    let first_port = (22_000..32_700).step_by(32).find(lock_range).unwrap();
     PortAllocator::new((address.ip(), first_port).into())
         .allocate_ports(OUTPUT_PORT_COUNT)
         .unwrap()

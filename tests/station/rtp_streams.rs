@@ -10,7 +10,7 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, MediaSet};
 
-use crate::media::{RtpSource, encode_clip, expect_stall_in_playout, read_time};
+use crate::media::{RtpSource, encode_clip, judge_playout_violation, read_time};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{ChildProcess, spawn_process, wait_until};
 
@@ -142,10 +142,11 @@ fn bursts_of_audio_from_a_file_are_output_evenly_and_a_fade_leaves_a_sequence_ga
     let even_count = frames[49..].windows(2).filter(is_even).count();
     if even_count < 150 {
         // A stall of the host makes the frames that it delays uneven, and those that then catch up.
-        expect_stall_in_playout(
-            frames[0].last_arrival_time..frames[249].last_arrival_time,
-            10 * (150 - even_count as i64),
+        judge_playout_violation(
             &format!("{even_count} of 200 intervals are even"),
+            &[MediaKind::Audio],
+            frames[49].last_arrival_time..frames[249].last_arrival_time,
+            10 * (150 - even_count as i64),
         );
     }
 

@@ -3,9 +3,9 @@
 // Each test binary uses a subset.
 #![allow(dead_code, unused_imports)]
 
-pub mod known_failure;
 pub mod run;
 pub mod stalls;
+pub mod verdict;
 
 use std::process::Command;
 use std::sync::LazyLock;

@@ -12,8 +12,8 @@ use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::known_failure::expect_failure_in_stalls;
 use super::stalls::start_stall_monitor;
+use super::verdict::judge_failed_run;
 use super::{create_command, get_core_count, reserve_cores};
 
 /// Required cores per busy core. Real-time threads must find an idle core when they wake.
@@ -109,7 +109,6 @@ pub struct ScenarioRun(TempDir);
 impl ScenarioRun {
     /// Writes the scenario file.
     pub fn prepare(scenario_text: &str) -> Self {
-        start_stall_monitor();
         let directory = TempDir::with_prefix_in("run-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
         Self(directory)
@@ -117,28 +116,31 @@ impl ScenarioRun {
 
     /// Plays `scenario` on reserved cores, and calls [`Self::check_outcome`].
     pub fn assert_passes(scenario: &Scenario) -> Self {
-        let mut run = Self::prepare(&scenario.to_toml());
         let _cores =
             reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
+        let mut run = Self::prepare(&scenario.to_toml());
         let output = run.create_command().output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        run.check_outcome(output.status, &text);
+        run.check_outcome(output.status, &text, &[]);
         run
     }
 
-    /// Asserts that the run passed or failed only in stalls of the host, in which case its evidence is kept.
-    pub fn check_outcome(&mut self, status: ExitStatus, text: &str) {
+    /// Asserts that the run passed or is invalid, in which case its evidence is kept.
+    ///
+    /// `peer_directories` are the output directories of the other runners of the scenario.
+    pub fn check_outcome(&mut self, status: ExitStatus, text: &str, peer_directories: &[PathBuf]) {
         let directory = self.get_output_directory();
         if status.success() {
             assert!(Report::load(&directory).unwrap().passed, "{text}");
         } else {
             self.0.disable_cleanup(true);
-            expect_failure_in_stalls(&directory, text);
+            judge_failed_run(&directory, peer_directories, text);
         }
     }
 
     /// Returns the `lectern run` command.
     pub fn create_command(&self) -> Command {
+        start_stall_monitor();
         let mut command = create_command("run");
         command
             .arg(self.0.path().join("input.toml"))

@@ -1,21 +1,26 @@
-//! Measures stalls of the host for the browser tests, until its standard input ends.
+//! Measures stalls in its parent, a browser test, and that process's descendants, until its standard input ends.
 //!
-//! For each line with two Unix times in milliseconds, it prints the milliseconds for which one core was stalled between them.
+//! Each input line is a JSON array of a medium and two Unix times in milliseconds. The reply has the longest stall between
+//! them in milliseconds, and its description.
 
+#[allow(dead_code)]
 mod stalls;
 
 use std::time::UNIX_EPOCH;
 
+use lectern_stalls::StallMonitor;
 use lectern_trace::{MILLISECOND, Micros, read_observer_clock};
+use lectern_types::MediaKind;
 
 fn main() {
-    stalls::start_stall_monitor();
+    let monitor = StallMonitor::start(std::os::unix::process::parent_id());
     for line in std::io::stdin().lines().map(Result::unwrap) {
+        let (kind, start_ms, end_ms): (MediaKind, Micros, Micros) =
+            serde_json::from_str(&line).unwrap();
         let origin = read_observer_clock() - UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros;
-        let parse_time = |text: &str| MILLISECOND * text.parse::<Micros>().unwrap();
-        let (start, end) = line.split_once(' ').unwrap();
-        let span = parse_time(start)..parse_time(end);
-        let stalled_time = stalls::measure_stalled_time(&stalls::list_stalls(origin, &span), &span);
-        println!("{}", stalled_time / MILLISECOND);
+        let span = origin + start_ms * MILLISECOND..origin + end_ms * MILLISECOND;
+        let stall = stalls::find_media_stall(&monitor, &[kind], span);
+        let reply = (stall.duration / MILLISECOND, stalls::describe_stall(&stall));
+        println!("{}", serde_json::to_string(&reply).unwrap());
     }
 }

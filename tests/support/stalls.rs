@@ -1,136 +1,98 @@
-//! Measures the times in which the host runs no thread on a core, whatever its priority.
+//! The rule for timing violations, for the tests that start their own stations. `verdict.rs` applies it to scenarios.
 //!
-//! A test can thus tell a stall of the host from a delay that Lectern causes. See `journal/bug-host-stalls-fail-tests.md`.
+//! A violation fails its test, unless one thread on the frame's path was ready and not run, or its core was stolen,
+//! at that time and for long enough. The test is then invalid.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Mutex, Once};
-use std::thread;
-use std::time::Duration;
+use std::sync::OnceLock;
 
-use lectern_trace::{MILLISECOND, Micros, read_observer_clock};
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
-use nix::unistd::Pid;
+use lectern_stalls::{Process, Stall, StallMonitor};
+use lectern_test_runner::report_invalid;
+use lectern_trace::{MILLISECOND, Micros};
+use lectern_types::MediaKind;
 
-const PROBE_INTERVAL: Micros = 5 * MILLISECOND;
-/// Above the priority of every thread of a station or a bus, so that no load of theirs counts as a stall.
-const PROBE_PRIORITY: libc::c_int = 50;
-/// The shortest lateness of a probe that is recorded.
-const MIN_LATENESS: Micros = 15 * MILLISECOND;
-const STEAL_INTERVAL: Micros = 250 * MILLISECOND;
-/// The least steal of one core in one interval that is recorded. It can consist of delays that are too short for a probe.
-const MIN_STEAL: Micros = 50 * MILLISECOND;
-/// The time by which a stall is recorded: the longest that was seen, and one interval of the steal.
-const RECORDING_DELAY: Micros = 600 * MILLISECOND;
-const STEAL_TICK: Micros = 10 * MILLISECOND;
+/// The prefixes of the names of the threads that carry every medium: in a station, the bus, Chromium and Firefox.
+const TRANSPORT_THREADS: &[&str] = &[
+    "protocol",
+    "ingest-",
+    "bus-",
+    "chromium",
+    "Chrome_ChildIOT",
+    "DedicatedWorker",
+    "Socket Thread",
+    "Isolated Web",
+    "DOM Worker",
+];
+const AUDIO_THREADS: &[&str] = &[
+    "audio",
+    "console-audio",
+    "class-audio",
+    "Audio",
+    "FakeAudioInput",
+    "Realtime Audio",
+    "GraphRunner",
+];
+const PICTURE_THREADS: &[&str] = &[
+    "video",
+    "screen",
+    "console-video",
+    "class-video",
+    "Media",
+    "Video",
+];
 
-static STALLS: Mutex<Vec<Stall>> = Mutex::new(Vec::new());
+static MONITOR: OnceLock<StallMonitor> = OnceLock::new();
 
-/// What measured a stall, with the index of the core.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Detector {
-    Probe(usize),
-    Steal(usize),
+/// Starts to sample this process and its descendants, unless that has been done.
+pub fn start_stall_monitor() -> &'static StallMonitor {
+    MONITOR.get_or_init(|| StallMonitor::start(std::process::id()))
 }
 
-#[derive(Clone, Debug)]
-pub struct Stall {
-    pub detector: Detector,
-    pub span: Range<Micros>,
+/// Returns whether `process` is an outside encoder or a station's decoder.
+pub fn is_ffmpeg(process: &Process) -> bool {
+    (process.arguments.first()).is_some_and(|program| program.ends_with("ffmpeg"))
 }
 
-/// Starts to record stalls for the rest of this process. Without real-time priority, only steal is recorded.
-pub fn start_stall_monitor() {
-    static START: Once = Once::new();
-    START.call_once(|| {
-        let cores = sched_getaffinity(Pid::this()).unwrap();
-        for core in (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)) {
-            thread::spawn(move || probe_core(core));
-        }
-        thread::spawn(move || sample_steal(cores));
+/// Returns the longest stall within `span` of a thread that carries one of `kinds`, in any process that `monitor` samples.
+pub fn find_media_stall(monitor: &StallMonitor, kinds: &[MediaKind], span: Range<Micros>) -> Stall {
+    let media_prefixes = kinds.iter().flat_map(|kind| match kind {
+        MediaKind::Audio => AUDIO_THREADS,
+        MediaKind::Video | MediaKind::Screen => PICTURE_THREADS,
     });
-}
-
-/// Returns the stalls that overlap `span`, with their times counted from `origin`, as those of `span` are.
-pub fn list_stalls(origin: Micros, span: &Range<Micros>) -> Vec<Stall> {
-    sleep_for(origin + span.end + RECORDING_DELAY - read_observer_clock());
-    let mut stalls = STALLS.lock().unwrap().clone();
-    for stall in &mut stalls {
-        stall.span = stall.span.start - origin..stall.span.end - origin;
-    }
-    stalls.retain(|stall| measure_overlap(&stall.span, span) > 0);
-    stalls
-}
-
-/// Returns the largest time within `span` for which one core was stalled.
-pub fn measure_stalled_time(stalls: &[Stall], span: &Range<Micros>) -> Micros {
-    let mut totals = BTreeMap::<_, Micros>::new();
-    for stall in stalls {
-        *totals.entry(stall.detector).or_default() += measure_overlap(&stall.span, span);
-    }
-    totals.into_values().max().unwrap_or(0)
-}
-
-fn measure_overlap(left: &Range<Micros>, right: &Range<Micros>) -> Micros {
-    (left.end.min(right.end) - left.start.max(right.start)).max(0)
-}
-
-fn sleep_for(duration: Micros) {
-    thread::sleep(Duration::from_micros(duration.max(0) as u64));
-}
-
-fn record_stall(detector: Detector, span: Range<Micros>) {
-    STALLS.lock().unwrap().push(Stall { detector, span });
-}
-
-/// Binds the calling thread to `core` with a real-time `priority`, and returns whether the host allows that.
-pub fn bind_real_time_thread(core: usize, priority: libc::c_int) -> bool {
-    let mut cores = CpuSet::new();
-    cores.set(core).unwrap();
-    sched_setaffinity(Pid::from_raw(0), &cores).unwrap();
-    let parameters = libc::sched_param {
-        sched_priority: priority,
+    let prefixes = Vec::from_iter(media_prefixes.chain(TRANSPORT_THREADS));
+    let is_on_path = |process: &Process, name: &str| {
+        // A Rust test's own threads send and receive its media.
+        process.id == std::process::id()
+            || is_ffmpeg(process)
+            || prefixes.iter().any(|prefix| name.starts_with(*prefix))
     };
-    // SAFETY: `parameters` is a valid `sched_param`, and the ID 0 selects the calling thread.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &parameters) == 0 }
+    monitor.find_longest_stall(span, |_| true, is_on_path)
 }
 
-fn probe_core(core: usize) {
-    if !bind_real_time_thread(core, PROBE_PRIORITY) {
-        return;
+/// Names the thread and the duration of `stall`.
+pub fn describe_stall(stall: &Stall) -> String {
+    if stall.duration == 0 {
+        return "the host stalled no thread on the path".to_owned();
     }
-    let mut previous_time = read_observer_clock();
-    loop {
-        sleep_for(PROBE_INTERVAL);
-        let (due_time, time) = (previous_time + PROBE_INTERVAL, read_observer_clock());
-        previous_time = time;
-        if time - due_time >= MIN_LATENESS {
-            record_stall(Detector::Probe(core), due_time..time);
-        }
-    }
+    let (name, id) = (&stall.thread_name, stall.process_id);
+    let duration_ms = stall.duration as f64 / MILLISECOND as f64;
+    format!("the host stalled thread {name} of process {id} for {duration_ms:.1} ms")
 }
 
-fn sample_steal(cores: CpuSet) {
-    let mut previous_steal = read_steal();
-    loop {
-        sleep_for(STEAL_INTERVAL);
-        let (steal, time) = (read_steal(), read_observer_clock());
-        for (core, (total, previous_total)) in steal.iter().zip(&previous_steal).enumerate() {
-            let duration = total - previous_total;
-            if duration >= MIN_STEAL && cores.is_set(core) == Ok(true) {
-                record_stall(Detector::Steal(core), time - duration..time);
-            }
-        }
-        previous_steal = steal;
-    }
-}
-
-/// Returns the stolen time of each core, which is the eighth number of its line in `/proc/stat`.
-fn read_steal() -> Vec<Micros> {
-    let text = std::fs::read_to_string("/proc/stat").unwrap();
-    let lines = text.lines().skip(1);
-    let fields = lines
-        .take_while(|line| line.starts_with("cpu"))
-        .map(|line| line.split_whitespace().nth(8).unwrap());
-    Vec::from_iter(fields.map(|ticks| STEAL_TICK * ticks.parse::<Micros>().unwrap()))
+/// Fails with `violation`, a delay of `duration` in media of `kinds`, unless a stall within `span` makes the test invalid.
+#[track_caller]
+pub fn judge_timing_violation(
+    violation: &str,
+    kinds: &[MediaKind],
+    span: Range<Micros>,
+    duration: Micros,
+) {
+    let monitor = MONITOR
+        .get()
+        .expect("the stall monitor has not been started");
+    let stall = find_media_stall(monitor, kinds, span);
+    let (duration_ms, stall_text) = (duration / MILLISECOND, describe_stall(&stall));
+    let text = format!("{violation}. That takes a stall of {duration_ms} ms, and {stall_text}");
+    assert!(stall.duration >= duration.max(1), "{text}");
+    report_invalid(&text);
 }

@@ -4,6 +4,7 @@ use lectern_trace::{MILLISECOND, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
 use crate::time_set::{Span, TimeSet};
+use crate::timing::Timing;
 
 /// The length of continuously checked time that counts as one sample.
 const SAMPLE_DURATION: Micros = 100 * MILLISECOND;
@@ -113,6 +114,24 @@ pub struct Violation {
     pub time_s: f64,
     /// What was expected and what the logs show.
     pub message: String,
+    /// Present if a stall of the host could cause the violation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
+}
+
+/// A violation's message, alone or with its timing.
+pub struct Description(String, Option<Timing>);
+
+impl From<String> for Description {
+    fn from(message: String) -> Self {
+        Self(message, None)
+    }
+}
+
+impl<T: Into<Option<Timing>>> From<(String, T)> for Description {
+    fn from((message, timing): (String, T)) -> Self {
+        Self(message, timing.into())
+    }
 }
 
 /// The results of all checks over a part of the evidence.
@@ -135,25 +154,32 @@ impl Findings {
         self.tallies[check as usize].excused += count;
     }
 
-    pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
+    pub fn add_violation<D: Into<Description>>(
+        &mut self,
+        check: Check,
+        time: Micros,
+        describe: impl FnOnce() -> D,
+    ) {
         self.tallies[check as usize].violations += 1;
         let violations = &mut self.violations[check as usize];
         if violations.len() < MAX_RETAINED_VIOLATIONS {
+            let Description(message, timing) = describe().into();
             violations.push(Violation {
                 check: check.to_string(),
                 time_s: to_seconds(time),
-                message: describe(),
+                message,
+                timing,
             });
         }
     }
 
     /// Counts one sample, which is a violation unless `is_valid`.
-    pub fn check_sample(
+    pub fn check_sample<D: Into<Description>>(
         &mut self,
         check: Check,
         time: Micros,
         is_valid: bool,
-        describe: impl FnOnce() -> String,
+        describe: impl FnOnce() -> D,
     ) {
         self.add_checked(check, 1);
         if !is_valid {
@@ -174,15 +200,16 @@ impl Findings {
     }
 
     /// Adds one violation for each span of `violations`.
-    pub fn add_violations(
+    pub fn add_violations<D: Into<Description>>(
         &mut self,
         check: Check,
         violations: &TimeSet,
-        describe: impl Fn(Micros) -> String,
+        describe: impl Fn(Micros) -> D,
     ) {
         for span in violations.iter() {
             self.add_violation(check, span.start, || {
-                format!("From {}, {}", format_span(&span), describe(span.start))
+                let Description(message, timing) = describe(span.start).into();
+                (format!("From {}, {message}", format_span(&span)), timing)
             });
         }
     }

@@ -14,6 +14,7 @@ mod report;
 mod terms;
 mod time_set;
 mod timeline;
+mod timing;
 mod truth;
 mod validity;
 
@@ -25,6 +26,7 @@ pub use crate::error::CheckError;
 pub use crate::findings::{Tally, Violation};
 pub use crate::metrics::Samples;
 pub use crate::report::*;
+pub use crate::timing::{Delay, Stage, Timing};
 
 /// Judges `evidence` on the current rayon pool. Equal evidence gives an equal report.
 pub fn check_evidence(evidence: &Evidence) -> Result<Report, CheckError> {

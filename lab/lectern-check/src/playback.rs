@@ -13,6 +13,7 @@ use crate::findings::{Check, Findings};
 use crate::terms::{CONVERGENCE_LIMIT, EXPIRY_LIMIT, find_agreement_exemptions};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
+use crate::timing::Stage;
 use crate::truth::{Frame, Grant, GrantIndex, PlayoutDelay, Process, Source, Truth};
 
 /// A process as a receiver, with its view of the floor. It is retained for the floor promises.
@@ -270,6 +271,17 @@ impl Stream<'_> {
                 output.is_some_and(|output| output.time - capture_time <= limit),
             )
         })
+    }
+
+    /// Lists the stages that a frame passes on its way to `receiver`.
+    pub fn list_stages(&self, truth: &Truth, receiver: &Receiver) -> Vec<Stage> {
+        let sender = truth.get_holder(self.grant).id;
+        vec![
+            Stage::Encoder(sender, self.source.kind),
+            Stage::Protocol(sender),
+            Stage::Bus,
+            Stage::Protocol(receiver.process.id),
+        ]
     }
 
     /// Returns when another sender's frame first replaced `output`, or a later frame, in its slot.

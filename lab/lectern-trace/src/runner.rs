@@ -194,6 +194,8 @@ pub enum RunnerEvent {
     Reboot(StationIndex),
     /// The wall clock of the station's host is about to step by this time.
     ClockStep(StationIndex, Micros),
+    /// The runner has woken for its next step, with this lateness, which is over its limit.
+    LateWakeUp(Micros),
 }
 
 impl RunnerEvent {

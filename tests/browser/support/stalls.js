@@ -1,4 +1,4 @@
-/** @file An open bug: a stall of the host makes frames late. `tests/support/known_failure.rs` does the same for the Rust tests. */
+/** @file The rule for timing violations. `tests/support/stalls.rs` defines it, and names the threads of each medium. */
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -6,23 +6,25 @@ import { once } from "node:events";
 import { dirname, join } from "node:path";
 
 import { LECTERN_PATH } from "./network.js";
+import { reportInvalid } from "./runner.js";
 
-/** A stall delays the frames that were captured up to this long before it. */
-const LOOK_BACK_MS = 500;
+/** The time from a frame's capture to its playout, in which a stall delays it. */
+const TRANSIT_TIME_MS = 500;
 
 const monitor = spawn(join(dirname(LECTERN_PATH), "examples/stall_monitor"), { stdio: ["pipe", "pipe", "inherit"] });
 for (const handle of [monitor, monitor.stdin, monitor.stdout]) handle.unref();
 
 /**
- * Fails with `failure` if `excessMs` is positive, unless the host stalled a core for half that time from `startTime` to `endTime`.
- * It is half, because a frame passes several threads, each of which can stall on its own core.
+ * Asserts that the frames of `medium` that played from `startTime` to `endTime` have no positive `delayMs`.
+ * If the host stalled one thread on their path for that long, the test file is invalid instead.
  */
-export async function assertNoExcess(excessMs, failure, startTime, endTime = Date.now()) {
-  if (excessMs <= 0) return;
+export async function assertOnTime(medium, delayMs, violation, startTime, endTime = Date.now()) {
+  if (delayMs <= 0) return;
   monitor.stdout.ref();
-  monitor.stdin.write(`${Math.floor(startTime - LOOK_BACK_MS)} ${Math.ceil(endTime)}\n`);
-  const stalledMs = Number(await once(monitor.stdout, "data"));
+  monitor.stdin.write(`${JSON.stringify([medium, Math.floor(startTime - TRANSIT_TIME_MS), Math.ceil(endTime)])}\n`);
+  const [stallMs, description] = JSON.parse(await once(monitor.stdout, "data"));
   monitor.stdout.unref();
-  assert.ok(stalledMs >= excessMs / 2, `${failure}, and the host stalled for ${stalledMs} ms`);
-  console.log(`KNOWN FAILURE in a stall of ${stalledMs} ms: ${failure}`);
+  const text = `${violation}. That takes a stall of ${Math.ceil(delayMs)} ms, and ${description}`;
+  assert.ok(stallMs >= delayMs, text);
+  reportInvalid(text);
 }

@@ -5,7 +5,7 @@ use lectern_rtp::RtpFrame;
 use lectern_types::{LocalTime, MediaKind};
 
 use super::plan::{FIRST_LUMA, LUMA_STEP, PICTURE, SOUND, Segment, get_frequency};
-use crate::media::{expect_stall_in_playout, read_time};
+use crate::media::{judge_playout_violation, read_time};
 use crate::studio::measure_amplitude;
 
 /// The part of one second, and of all seconds, that may be missing from a track. Before a pause,
@@ -116,10 +116,11 @@ pub fn check_reception(
     let excess_s = total_excesses_s.into_iter().fold(second_excess_s, f64::max);
     if excess_s > 0.0 {
         let failure = format!("the losses and sync errors are {excess_s:.3} s over their limits");
-        expect_stall_in_playout(
-            start_time..read_time(),
-            (1000.0 * excess_s) as i64,
+        judge_playout_violation(
             &failure,
+            &[MediaKind::Audio, kind],
+            start_time..read_time(),
+            (1000.0 * excess_s).ceil() as i64,
         );
     }
 }

@@ -8,6 +8,7 @@ use crate::lease::Lease;
 use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
 use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
+use crate::timing::{Stage, Timing};
 use crate::truth::{Grant, Role, RoleGrant, Truth};
 
 /// A named grant is live while its `silence_ms` is below this value.
@@ -183,12 +184,18 @@ impl RoleChecker<'_> {
         });
         let silences = grant.traffic.find_silences(0);
         let understated = &self.find_understated_times(grant, span, &silences) & running;
-        self.add_violations(&(&understated - &expired), findings, |time| {
+        let understated = &understated - &expired;
+        findings.add_violations(Check::Agreement, &understated, |time| {
             let silence = silences.find_span(time).map_or(0, |span| time - span.start);
-            format!(
+            let truth = format!(
                 "that holder had been silent for {:.0} ms",
                 to_milliseconds(silence)
-            )
+            );
+            let end = understated.find_span(time).map_or(time, |span| span.end);
+            let path = [Stage::Protocol(self.receiver.process.id)];
+            let latency = end - time + MAX_UNDERSTATEMENT;
+            let timing = Timing::from_latency(&path, end, latency, MAX_UNDERSTATEMENT);
+            (self.describe_violation(time, &truth), timing)
         });
     }
 
@@ -255,14 +262,17 @@ impl RoleChecker<'_> {
         describe_truth: impl Fn(Micros) -> String,
     ) {
         findings.add_violations(Check::Agreement, times, |time| {
-            format!(
-                "{} showed {} as {}, but {}. {}",
-                self.receiver.process.id,
-                self.role,
-                self.role.describe_view(self.receiver.floor.get_value(time)),
-                describe_truth(time),
-                describe_outages(&self.receiver.outages, time)
-            )
+            self.describe_violation(time, &describe_truth(time))
         });
+    }
+
+    fn describe_violation(&self, time: Micros, truth: &str) -> String {
+        format!(
+            "{} showed {} as {}, but {truth}. {}",
+            self.receiver.process.id,
+            self.role,
+            self.role.describe_view(self.receiver.floor.get_value(time)),
+            describe_outages(&self.receiver.outages, time)
+        )
     }
 }

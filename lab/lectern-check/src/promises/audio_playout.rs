@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lectern_trace::Micros;
+use lectern_trace::{MILLISECOND, Micros};
 use lectern_types::GrantId;
 
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Receiver, Stream};
+use crate::timing::{Stage, Timing};
 use crate::truth::Truth;
+
+/// A station drops a frame that is late, so only a stall this close to the deadline can make it play one.
+const OUTPUT_MARGIN: Micros = 40 * MILLISECOND;
 
 /// Judges the frames of all sources at one station, as the station or an observer timed them.
 #[derive(Debug, Default)]
@@ -61,11 +65,17 @@ impl PlayoutChecker {
             return findings.add_excused(Check::AudioPlayout, 1);
         }
         findings.check_sample(Check::AudioPlayout, output.time, age <= limit, || {
-            describe(format!(
+            let message = describe(format!(
                 "{} ms after its capture (limit: {} ms)",
                 to_milliseconds(age),
                 to_milliseconds(limit)
-            ))
+            ));
+            let path = [Stage::Protocol(receiver.process.id), Stage::Observer];
+            let latency = age - limit + OUTPUT_MARGIN;
+            (
+                message,
+                Timing::from_latency(&path, output.time, latency, OUTPUT_MARGIN),
+            )
         });
     }
 

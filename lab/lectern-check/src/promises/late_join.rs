@@ -9,6 +9,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::{Playback, Receiver, Stream};
 use crate::terms::{CONVERGENCE_LIMIT, SHORT_OUTAGE};
 use crate::time_set::{FOREVER, Span};
+use crate::timing::Timing;
 use crate::truth::Truth;
 
 /// An event that starts the timer.
@@ -42,7 +43,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
                     deadline,
                     output_time.is_some_and(|time| time <= deadline),
                     || {
-                        format!(
+                        let message = format!(
                             "{} did not output {} within 3 s of {} at {}. Next output: {}. {}",
                             receiver.process.id,
                             stream.describe_source(truth),
@@ -50,7 +51,17 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
                             format_time(trigger.time),
                             output_time.map_or("none".to_owned(), format_time),
                             describe_outages(&stream.outages, deadline)
-                        )
+                        );
+                        let path = stream.list_stages(truth, receiver);
+                        let timing = output_time.map(|time| {
+                            Timing::from_latency(
+                                &path,
+                                time,
+                                time - trigger.time,
+                                deadline - trigger.time,
+                            )
+                        });
+                        (message, timing)
                     },
                 );
                 let slowest = join_times.entry(trigger.time).or_insert(0);

@@ -6,6 +6,7 @@ use lectern_types::MediaKind;
 use crate::findings::{Check, Findings, describe_outages};
 use crate::playback::{Receiver, Stream};
 use crate::time_set::{Span, TimeSet, get_length};
+use crate::timing::{Timing, list_loss_delays};
 use crate::truth::{Source, Truth};
 
 const WINDOW: Micros = 3 * SECOND;
@@ -19,6 +20,7 @@ const MIN_VIDEO_PERCENT: usize = 50;
 /// A frame belongs to the windows that contain its deadline.
 struct DueFrame {
     deadline: Micros,
+    capture_time: Micros,
     /// The number of earlier frames that were output on time.
     previous_output_count: usize,
     is_output: bool,
@@ -51,12 +53,21 @@ pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, finding
             .collect();
         findings.add_violations(Check::MediaContinuity, &failed, |time| {
             let (output_count, due_count) = count_frames(&frames, time);
-            format!(
+            let message = format!(
                 "{} output under {min_percent}% of {}: {output_count} of the {due_count} frames due in the first 3 s. {}",
                 receiver.process.id,
                 stream.describe_source(truth),
                 describe_outages(&stream.outages, time)
-            )
+            );
+            let violation = failed.find_span(time).unwrap_or(time..time);
+            let due = (frames.iter()).filter(|frame| violation.contains(&frame.deadline));
+            let losses = Vec::from_iter(due.map(|frame| (frame.capture_time, !frame.is_output)));
+            let timing = Timing {
+                path: stream.list_stages(truth, receiver),
+                delays: list_loss_delays(&losses, receiver.playout_delay.get_delay(time)),
+                allowed_count: ((100 - min_percent) * due_count / 100) as u64,
+            };
+            (message, timing)
         });
         findings.add_violations(
             Check::MediaContinuity,
@@ -94,6 +105,7 @@ fn list_due_frames(receiver: &Receiver, stream: &Stream, span: &Span) -> (Vec<Du
             if is_output || !source.is_over_capacity(capture_time) {
                 frames.push(DueFrame {
                     deadline: end + capture_time - period.captures.start,
+                    capture_time,
                     previous_output_count: output_count,
                     is_output,
                 });

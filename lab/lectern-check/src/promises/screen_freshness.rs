@@ -6,6 +6,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::{Receiver, Stream};
 use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT, find_freshness_exemptions};
 use crate::time_set::{FOREVER, TimeSet};
+use crate::timing::Timing;
 use crate::truth::Truth;
 
 pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
@@ -19,19 +20,25 @@ pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, finding
         &scope,
         &find_freshness_exemptions(&stream.outages),
     );
-    findings.add_violations(
-        Check::ScreenFreshness,
-        &(&checked - &find_fresh_times(stream)),
-        |time| {
-            format!(
-                "{} was stale at {}, which showed {}. {}",
-                stream.describe_source(truth),
-                receiver.process.id,
-                describe_shown_frame(stream, time),
-                describe_outages(&stream.outages, time)
-            )
-        },
-    );
+    let stale = &checked - &find_fresh_times(stream);
+    findings.add_violations(Check::ScreenFreshness, &stale, |time| {
+        let message = format!(
+            "{} was stale at {}, which showed {}. {}",
+            stream.describe_source(truth),
+            receiver.process.id,
+            describe_shown_frame(stream, time),
+            describe_outages(&stream.outages, time)
+        );
+        let end = stale.find_span(time).map_or(time, |span| span.end);
+        let (path, age) = (
+            stream.list_stages(truth, receiver),
+            end - time + FRESHNESS_LIMIT,
+        );
+        (
+            message,
+            Timing::from_latency(&path, end, age, FRESHNESS_LIMIT),
+        )
+    });
 }
 
 fn find_fresh_times(stream: &Stream) -> TimeSet {

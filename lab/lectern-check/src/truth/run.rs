@@ -43,6 +43,8 @@ pub struct Run {
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
     pub overloads: Vec<(Micros, String)>,
+    /// Each time at which the runner woke too late, with its lateness.
+    pub late_wake_ups: Vec<(Micros, Micros)>,
     /// The stations whose RTP output transcodes AV1.
     pub transcoding_stations: BTreeSet<StationIndex>,
     pub stored_files: Vec<StoredFile>,
@@ -383,6 +385,7 @@ impl Run {
             }
             RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
+            RunnerEvent::LateWakeUp(lateness) => self.late_wake_ups.push((time, lateness)),
             RunnerEvent::RemoteStation(station) => {
                 self.remote_stations.insert(station);
             }

@@ -125,10 +125,8 @@ impl<'a> Scheduler<'a> {
             elapsed.as_secs()
         );
         if lateness > MAX_LATENESS {
-            let reason = format!("the runner woke {} ms late", lateness.as_millis());
-            self.context
-                .log
-                .record_event(RunnerEvent::HostOverload(reason));
+            let event = RunnerEvent::LateWakeUp(lateness.as_micros() as Micros);
+            self.context.log.record_event(event);
         }
         Ok(())
     }

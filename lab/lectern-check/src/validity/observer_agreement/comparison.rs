@@ -10,6 +10,7 @@ use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Playback, Stream};
 use crate::promises::audio_playout::PlayoutChecker;
 use crate::promises::transcoding::TranscodingChecker;
+use crate::timing::{Stage, Timing};
 use crate::truth::{Role, Truth};
 
 /// The largest difference between a station's time for an event and an observer's.
@@ -185,7 +186,9 @@ impl<'a> Comparison<'a> {
         self.screen_frame_count += usize::from(kind == MediaKind::Screen);
         self.findings.check_sample(Check::ObserverAgreement, time, lag <= TIME_TOLERANCE, || {
             let (index, source) = (output.frame.index.0, stream.describe_source(self.truth));
-            format!("{id} sent frame {index} of {source} on its RTP output {} ms after it logged it.", to_milliseconds(lag))
+            let message = format!("{id} sent frame {index} of {source} on its RTP output {} ms after it logged it.", to_milliseconds(lag));
+            let path = [Stage::Protocol(id), Stage::Observer];
+            (message, Timing::from_latency(&path, time, lag, TIME_TOLERANCE))
         });
         if kind == MediaKind::Audio {
             let observed = Output { time, ..*output };
