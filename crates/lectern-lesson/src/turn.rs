@@ -41,10 +41,9 @@ impl LogState {
     /// Iterates over the parts of `range` that this station may send.
     pub(crate) fn iter_public(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let held = self.held.overlapping(range.clone());
-        held.flat_map(move |held| {
-            let common = held.start.max(range.start)..held.end.min(range.end);
-            self.withheld.gaps(&common).collect::<Vec<_>>()
-        })
+        held.map(move |held| held.start.max(range.start)..held.end.min(range.end))
+            .filter(|common| !common.is_empty())
+            .flat_map(|common| self.withheld.gaps(&common).collect::<Vec<_>>())
     }
 
     /// Notes that the log has at least `length` bytes. Returns whether that is news.

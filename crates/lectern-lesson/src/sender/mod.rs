@@ -1,5 +1,6 @@
 //! Decides what each repair packet carries.
 
+mod backlog;
 mod coverage;
 mod layer;
 mod rate;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use lectern_types::{Layer, LocalTime};
 use lectern_wire::lesson::repair::Catalog;
 
+pub use self::backlog::RepairBacklog;
 use self::coverage::Coverage;
 use self::layer::LayerSender;
 use self::rate::RateMeter;
