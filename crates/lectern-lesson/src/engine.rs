@@ -128,6 +128,7 @@ impl<S: LessonStorage> LessonEngine<S> {
         if !self.logs.add_turn(log.turn, unix_ms) {
             return;
         }
+        self.logs.date_turn(log.turn, unix_ms);
         let range = chunk.get_range();
         let is_captured = chunk.origin == ChunkOrigin::Captured;
         let (mut is_held, mut is_new, mut is_own) = (false, false, false);
@@ -227,6 +228,7 @@ impl<S: LessonStorage> LessonEngine<S> {
     fn handle_catalog(&mut self, unix_ms: i64, catalog: &Catalog) {
         for summary in &catalog.turns {
             self.logs.add_turn(summary.id, unix_ms);
+            (self.logs).date_turn(summary.id, unix_ms - 1000 * i64::from(summary.end_age_s));
             (self.logs).update_turn(summary.id, |turn| turn.apply_summary(unix_ms, summary));
             if catalog.is_repairer && summary.is_complete {
                 self.logs.set_repairer_bytes(summary.id, summary.log_bytes);

@@ -48,6 +48,8 @@ pub(crate) struct Turn {
     uncommitted: [RangeSet; 3],
     /// For each layer, the length up to which a repairer has announced every byte.
     repairer_bytes: [u64; 3],
+    /// Whether the state's times only say when a packet first named the turn.
+    is_undated: bool,
 }
 
 #[derive(Debug)]
@@ -88,6 +90,7 @@ impl<S: LessonStorage> Logs<S> {
             known: state.logs.each_ref().map(|log| log.held.clone()),
             uncommitted: Default::default(),
             repairer_bytes: [0; 3],
+            is_undated: false,
             state,
         };
         self.turns.insert(turn.state.id, turn);
@@ -108,8 +111,27 @@ impl<S: LessonStorage> Logs<S> {
             self.forget_turn(oldest.id);
         }
         self.restore_turn(TurnState::new(id, unix_ms));
+        self.turns
+            .entry(id)
+            .and_modify(|turn| turn.is_undated = true);
         self.changed_turns.insert(id);
         true
+    }
+
+    /// Notes that the turn `id` was on air at `unix_ms`, if nothing has dated it yet.
+    pub fn date_turn(&mut self, id: TurnId, unix_ms: i64) {
+        if let Some(turn) = self.turns.get_mut(&id)
+            && std::mem::take(&mut turn.is_undated)
+        {
+            (turn.state.start_unix_ms, turn.state.end_unix_ms) = (unix_ms, unix_ms);
+            self.changed_turns.insert(id);
+        }
+    }
+
+    /// Iterates over the turns that this station may repair, which are those with a known time.
+    pub fn iter_dated_turns(&self) -> impl Iterator<Item = &TurnState> {
+        let turns = self.turns.values().filter(|turn| !turn.is_undated);
+        turns.map(|turn| &turn.state)
     }
 
     pub fn remove_turn(&mut self, id: TurnId) {

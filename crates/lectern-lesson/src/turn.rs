@@ -132,14 +132,16 @@ impl TurnState {
         let previous_key = get_key(self);
         let [start_unix_ms, end_unix_ms] =
             [summary.start_age_s, summary.end_age_s].map(|age_s| unix_ms - 1000 * i64::from(age_s));
-        let is_current = summary.log_bytes[0] >= self.logs[0].length;
-        if is_current && end_unix_ms.abs_diff(self.end_unix_ms) > CATALOG_TOLERANCE_MS {
+        if end_unix_ms
+            > self
+                .end_unix_ms
+                .saturating_add_unsigned(CATALOG_TOLERANCE_MS)
+        {
             self.end_unix_ms = end_unix_ms;
         }
         if start_unix_ms.saturating_add_unsigned(CATALOG_TOLERANCE_MS) < self.start_unix_ms {
             self.start_unix_ms = start_unix_ms;
         }
-        self.start_unix_ms = self.start_unix_ms.min(self.end_unix_ms);
         self.seminar_id = self.seminar_id.or(summary.seminar_id);
         if summary.is_final && !self.logs[0].is_final {
             self.set_final_lengths(summary.log_bytes);

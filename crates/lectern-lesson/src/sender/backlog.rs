@@ -28,7 +28,7 @@ impl RepairBacklog {
         scope: RepairScope,
         unix_ms: i64,
     ) -> Option<Self> {
-        let coverage = Coverage::new(logs.iter_turns(), scope, unix_ms);
+        let coverage = Coverage::new(logs.iter_dated_turns(), scope, unix_ms);
         let start_unix_ms = coverage
             .iter_lesson()
             .map(|turn| turn.start_unix_ms)

@@ -150,7 +150,7 @@ impl Sender {
             }
         }
         self.plan = Some((now, scope, logs.removal_count));
-        let coverage = Coverage::new(logs.iter_turns(), scope, settings.get_unix_ms(now));
+        let coverage = Coverage::new(logs.iter_dated_turns(), scope, settings.get_unix_ms(now));
         for layer in &mut self.layers {
             layer.update_windows(now, logs, &coverage, settings.density);
         }
@@ -206,7 +206,7 @@ impl Sender {
         logs: &Logs<S>,
         scope: RepairScope,
     ) -> Vec<u8> {
-        let coverage = Coverage::new(logs.iter_turns(), scope, unix_ms);
+        let coverage = Coverage::new(logs.iter_dated_turns(), scope, unix_ms);
         let [newest_count, other_count] = CATALOG_TURN_COUNTS;
         let (newest, others) = coverage
             .turns
