@@ -2,7 +2,9 @@
 
 mod connection;
 mod report;
+mod viewer;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -14,23 +16,19 @@ use serde::Serialize;
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
+use tokio::time::timeout;
 
 use self::connection::Connector;
 pub use self::report::StreamReport;
-use self::report::{Arrival, estimate_clock_offset};
+use self::report::estimate_clock_offset;
+use self::viewer::{
+    CONNECT_TIMEOUT, Fault, Reception, Stream, run_faulty_connection, run_measured_connection,
+};
 
 /// The time in which the viewers connect, one after another.
 const JOIN_DURATION: Duration = Duration::from_secs(2);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Every viewer is connected before the first measured frame, and until the last one has arrived.
 const MARGIN: Duration = Duration::from_secs(1);
-/// A slow viewer reads a third of a camera's frames per second.
-const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
-/// The page's own delay before it reconnects.
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The viewers to connect.
 #[derive(clap::Args)]
@@ -57,14 +55,16 @@ pub struct LoadOptions {
 /// What the measured viewers received.
 #[derive(Debug, Serialize)]
 pub struct LoadReport {
-    /// The time until every viewer was connected. They start within two seconds.
+    /// The time until every viewer had connected or failed to. They start within two seconds.
     pub join_duration_ms: u64,
+    /// How often each error refused or ended a connection, which the viewer then opened again.
+    pub failure_counts: BTreeMap<String, usize>,
     /// The audio of every speaker.
     pub audio: StreamReport,
-    /// The screen.
-    pub screen: StreamReport,
-    /// The camera.
-    pub video: StreamReport,
+    /// The screen, if one is on air.
+    pub screen: Option<StreamReport>,
+    /// The camera, if one is on air.
+    pub video: Option<StreamReport>,
 }
 
 impl LoadReport {
@@ -74,57 +74,47 @@ impl LoadReport {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Fault {
-    Stalled,
-    Slow,
-    Reconnecting,
-}
-
-/// Watches the seminar with every viewer. It fails if a measured viewer is refused or disconnected.
+/// Watches the seminar with every viewer. It fails if the station cannot be reached at first, or nothing is on air.
 pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
     lectern_harness::raise_open_file_limit()?;
     let connector = Connector::new(&options.link, options.certificate_file.as_deref())?;
     // Real viewers are separate computers, so one viewer's pictures must not delay another's audio.
     let (audio_runtime, picture_runtime) = (create_runtime(2)?, create_runtime(3)?);
-    let [screen_path, video_path] =
-        picture_runtime.block_on(find_picture_paths(&connector, options.speaker.as_deref()))?;
+    let state = picture_runtime.block_on(read_state(&connector))?;
+    let [screen, video] = find_picture_streams(&state, options.speaker.as_deref())?;
 
     let join_time = Instant::now();
-    // Each connection holds a sender until it is open.
+    // Each connection holds a sender until its first attempt has ended.
     let (connecting_sender, mut connecting) = mpsc::channel::<()>(1);
     let (stop_sender, stop) = watch::channel(());
-    let streams = [
-        (&audio_runtime, "audio"),
-        (&picture_runtime, &screen_path),
-        (&picture_runtime, &video_path),
-        (&picture_runtime, "events"),
-    ];
-    let tasks = streams.map(|(runtime, path)| {
-        let get_join_delay = |index, count| JOIN_DURATION * index / count;
+    let start_connections = |stream: Stream| {
         for fault in [Fault::Stalled, Fault::Slow, Fault::Reconnecting] {
             for index in 0..options.faulty_count {
-                let delay = get_join_delay(index, options.faulty_count);
+                let delay = JOIN_DURATION * index / options.faulty_count;
                 picture_runtime.spawn(run_faulty_connection(
                     connector.clone(),
-                    path.into(),
+                    stream.format_path(),
                     delay,
                     fault,
                 ));
             }
         }
-        let spawn_connection = |index| {
-            let delay = get_join_delay(index, options.viewer_count);
-            runtime.spawn(record_arrivals(
+        let runtime = match stream {
+            Stream::Audio => &audio_runtime,
+            _ => &picture_runtime,
+        };
+        try_join_all((0..options.viewer_count).map(|index| {
+            runtime.spawn(run_measured_connection(
                 connector.clone(),
-                path.into(),
-                delay,
+                stream.clone(),
+                JOIN_DURATION * index / options.viewer_count,
                 connecting_sender.clone(),
                 stop.clone(),
             ))
-        };
-        (0..options.viewer_count).map(spawn_connection).collect()
-    });
+        }))
+    };
+    let tasks = [Some(Stream::Audio), screen, video, Some(Stream::Events)]
+        .map(|stream| stream.map(start_connections));
     drop(connecting_sender);
     connecting.blocking_recv();
     let join_duration_ms = join_time.elapsed().as_millis() as u64;
@@ -133,17 +123,27 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
     std::thread::sleep(2 * MARGIN + Duration::from_secs(options.duration_s.into()));
     drop(stop_sender);
 
-    let [audio, screen, video, events] =
-        tasks.map(|tasks| picture_runtime.block_on(collect_results(tasks)));
-    let (_, audio) = (events?, audio?);
-    let clock_offset = estimate_clock_offset(&audio).context("no audio arrived")?;
+    let [audio, screen, video, events] = tasks.map(|tasks| {
+        tasks
+            .map(|tasks| picture_runtime.block_on(tasks))
+            .transpose()
+    });
+    let streams: [Option<Vec<Reception>>; 4] = [audio?, screen?, video?, events?];
+    let list_receptions = || streams.iter().flatten().flatten();
+    let mut failure_counts = BTreeMap::new();
+    for error in list_receptions().flat_map(|reception| &reception.errors) {
+        *failure_counts.entry(error.clone()).or_default() += 1;
+    }
+    let clock_offset =
+        estimate_clock_offset(list_receptions().flat_map(|reception| &reception.arrivals));
     let summarize =
-        |connections: Vec<_>| StreamReport::new(&connections, clock_offset, period.clone());
+        |receptions: &[Reception]| StreamReport::new(receptions, clock_offset, period.clone());
     Ok(LoadReport {
         join_duration_ms,
-        audio: summarize(audio),
-        screen: summarize(screen?),
-        video: summarize(video?),
+        failure_counts,
+        audio: summarize(streams[0].as_deref().unwrap_or_default()),
+        screen: streams[1].as_deref().map(summarize),
+        video: streams[2].as_deref().map(summarize),
     })
 }
 
@@ -154,97 +154,41 @@ fn create_runtime(thread_count: usize) -> Result<Runtime> {
         .build()?)
 }
 
-async fn collect_results(
-    tasks: Vec<JoinHandle<Result<Vec<Arrival>>>>,
-) -> Result<Vec<Vec<Arrival>>> {
-    try_join_all(tasks).await?.into_iter().collect()
+async fn read_state(connector: &Connector) -> Result<Value> {
+    let read_message = async { anyhow::Ok(connector.open_socket("events").await?.next().await) };
+    let message = timeout(CONNECT_TIMEOUT, read_message)
+        .await
+        .context("the station did not answer")??;
+    Ok(serde_json::from_slice(
+        &message.context("the station sent no state")??.into_data(),
+    )?)
 }
 
-/// Returns the paths of the first screen and the first camera on air, of `speaker` if there is one.
-async fn find_picture_paths(connector: &Connector, speaker: Option<&str>) -> Result<[String; 2]> {
-    let message = connector.open_socket("events").await?.next().await;
-    let state: Value =
-        serde_json::from_slice(&message.context("the station sent no state")??.into_data())?;
-    let [screen, video] = ["screen", "video"].map(|kind| {
-        let has_source = |slot: &&Value| {
-            speaker.is_none_or(|name| slot["holder"] == name)
-                && slot["sources"]
-                    .as_array()
-                    .is_some_and(|kinds| kinds.contains(&kind.into()))
-        };
-        let grant = state["slots"].as_array()?.iter().find(has_source)?["grant"].as_str()?;
-        Some(format!("streams/{grant}/{kind}?codec=received"))
-    });
-    Ok([
-        screen.context("no screen is on air")?,
-        video.context("no camera is on air")?,
-    ])
-}
-
-async fn record_arrivals(
-    connector: Connector,
-    path: String,
-    delay: Duration,
-    connecting: mpsc::Sender<()>,
-    mut stop: watch::Receiver<()>,
-) -> Result<Vec<Arrival>> {
-    sleep(delay).await;
-    let mut socket = timeout(CONNECT_TIMEOUT, connector.open_socket(&path)).await??;
-    drop(connecting);
-    let mut arrivals = Vec::new();
-    let receive_frames = async {
-        loop {
-            let message = socket
-                .next()
-                .await
-                .context("the station closed the connection")??;
-            if let Message::Binary(data) = message {
-                arrivals.push(parse_arrival(&data, path == "audio")?);
-            }
-        }
-    };
-    let result: Result<()> = tokio::select! {
-        result = receive_frames => result,
-        _ = stop.changed() => Ok(()),
-    };
-    result.with_context(|| format!("/api/{path} failed"))?;
-    Ok(arrivals)
-}
-
-/// Reads the header that `docs/http-api.md` describes.
-fn parse_arrival(message: &[u8], has_grant: bool) -> Result<Arrival> {
-    let start = if has_grant { 9 } else { 0 };
+/// Returns the first screen and the first camera on air, of `speaker` if there is one.
+fn find_picture_streams(state: &Value, speaker: Option<&str>) -> Result<[Option<Stream>; 2]> {
+    let slots = state["slots"]
+        .as_array()
+        .context("the station's state has no slots")?;
+    let sources: Vec<_> = (slots.iter().zip(0..))
+        .filter(|(slot, _)| speaker.is_none_or(|name| slot["holder"] == name))
+        .filter_map(|(slot, index)| {
+            Some((index, slot["grant"].as_str()?, slot["sources"].as_array()?))
+        })
+        .filter(|(_, _, kinds)| !kinds.is_empty())
+        .collect();
     ensure!(
-        message.len() > start + 23,
-        "a message of {} bytes has no frame",
-        message.len()
+        !sources.is_empty(),
+        "no sound or picture of {} is on air",
+        speaker.unwrap_or("any speaker")
     );
-    let header = &message[start..];
-    Ok(Arrival {
-        slot: has_grant.then(|| message[0]),
-        time: read_observer_clock(),
-        send_time: Micros::from_be_bytes(header[..8].try_into()?),
-        capture_time: Micros::from_be_bytes(header[8..16].try_into()?),
-        rtp_timestamp: u32::from_be_bytes(header[16..20].try_into()?),
-        byte_count: message.len(),
-    })
-}
-
-/// Connects again whenever the connection ends.
-async fn run_faulty_connection(connector: Connector, path: String, delay: Duration, fault: Fault) {
-    sleep(delay).await;
-    loop {
-        match (connector.open_socket(&path).await, fault) {
-            (Ok(_socket), Fault::Stalled) => std::future::pending().await,
-            (Ok(mut socket), Fault::Slow) => {
-                while let Some(Ok(_)) = socket.next().await {
-                    sleep(SLOW_READ_INTERVAL).await;
-                }
-            }
-            (Ok(socket), Fault::Reconnecting) => {
-                _ = timeout(RECONNECT_INTERVAL, socket.count()).await;
-            }
-            (Err(_), _) => sleep(RECONNECT_INTERVAL).await,
-        }
-    }
+    Ok(["screen", "video"].map(|kind| {
+        let &(slot, grant, _) = sources
+            .iter()
+            .find(|(_, _, kinds)| kinds.contains(&kind.into()))?;
+        Some(Stream::Picture {
+            slot,
+            grant: grant.into(),
+            kind,
+        })
+    }))
 }

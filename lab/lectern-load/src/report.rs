@@ -5,11 +5,12 @@ use std::collections::HashSet;
 use lectern_trace::Micros;
 use serde::Serialize;
 
+use crate::viewer::Reception;
+
 /// One frame at one viewer.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
-    /// The slot index of an audio frame.
-    pub slot: Option<u8>,
+    pub slot: u8,
     /// On this host's clock.
     pub time: Micros,
     /// On the station's clock.
@@ -25,7 +26,7 @@ pub(crate) struct Arrival {
 pub struct StreamReport {
     /// The frames that any viewer received.
     pub frame_count: usize,
-    /// The same by slot index, for audio.
+    /// The same by slot index.
     pub frame_counts_by_slot: [usize; 4],
     /// How many of those frames the viewers missed, in all.
     pub missed_frame_count: usize,
@@ -40,27 +41,31 @@ pub struct StreamReport {
 }
 
 /// Returns the difference between the two clocks, taking the fastest delivery as instant.
-pub(crate) fn estimate_clock_offset(connections: &[Vec<Arrival>]) -> Option<Micros> {
-    connections
-        .iter()
-        .flatten()
-        .map(|arrival| arrival.time - arrival.send_time)
-        .min()
+pub(crate) fn estimate_clock_offset<'a>(arrivals: impl Iterator<Item = &'a Arrival>) -> Micros {
+    let offsets = arrivals.map(|arrival| arrival.time - arrival.send_time);
+    offsets.min().unwrap_or_default()
 }
 
 impl StreamReport {
     /// Summarizes the frames that were captured in `period`, which is on this host's clock.
     pub(crate) fn new(
-        connections: &[Vec<Arrival>],
+        receptions: &[Reception],
         clock_offset: Micros,
         period: std::ops::Range<Micros>,
     ) -> Self {
         let is_measured =
             |arrival: &&Arrival| period.contains(&(arrival.capture_time + clock_offset));
-        let list_arrivals = || connections.iter().flatten().filter(is_measured);
-        let frames: HashSet<_> = list_arrivals()
-            .map(|arrival| (arrival.slot, arrival.capture_time, arrival.rtp_timestamp))
-            .collect();
+        let identify_frame =
+            |arrival: &Arrival| (arrival.slot, arrival.capture_time, arrival.rtp_timestamp);
+        // A new connection starts with the reference chain, whose frames the viewer may have had.
+        let list_arrivals = || {
+            receptions.iter().flat_map(|reception| {
+                let mut known_frames = HashSet::new();
+                (reception.arrivals.iter().filter(is_measured))
+                    .filter(move |arrival| known_frames.insert(identify_frame(arrival)))
+            })
+        };
+        let frames: HashSet<_> = list_arrivals().map(identify_frame).collect();
         let mut ages: Vec<_> = list_arrivals()
             .map(|arrival| arrival.time - clock_offset - arrival.capture_time)
             .collect();
@@ -73,8 +78,8 @@ impl StreamReport {
         Self {
             frame_count: frames.len(),
             frame_counts_by_slot: [0, 1, 2, 3]
-                .map(|slot| frames.iter().filter(|frame| frame.0 == Some(slot)).count()),
-            missed_frame_count: (frames.len() * connections.len()).saturating_sub(ages.len()),
+                .map(|slot| frames.iter().filter(|frame| frame.0 == slot).count()),
+            missed_frame_count: frames.len() * receptions.len() - ages.len(),
             total_mbit_per_s: 8.0 * byte_count as f64 / (period.end - period.start) as f64,
             age_p50_ms: get_percentile(50),
             age_p99_ms: get_percentile(99),
