@@ -71,7 +71,7 @@ export function insertChildAt(parent, child, index) {
 const renderedItems = new WeakMap();
 
 /**
- * Replaces the children of the element at `selector`, unless `items` is unchanged.
+ * Replaces the children of the element at `selector`, unless `items` is unchanged. Returns whether it did.
  * @template Item
  * @param {string} selector
  * @param {Item[]} items
@@ -80,8 +80,10 @@ const renderedItems = new WeakMap();
 export function renderList(selector, items, renderItem) {
   const list = findElement(selector);
   const json = JSON.stringify(items);
-  if (renderedItems.get(list) !== json) list.replaceChildren(...items.map(renderItem));
+  if (renderedItems.get(list) === json) return false;
+  list.replaceChildren(...items.map(renderItem));
   renderedItems.set(list, json);
+  return true;
 }
 
 /** @type {WeakMap<Element, Map<string, HTMLElement>>} */

@@ -12,6 +12,7 @@ mod chapters;
 mod error;
 mod ffmpeg;
 mod job;
+mod labels;
 mod layout;
 mod overlay;
 mod plan;

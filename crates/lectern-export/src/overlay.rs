@@ -7,6 +7,7 @@ use std::ops::Range;
 use lectern_types::{Focus, MAX_COORDINATE, Point, Rectangle};
 
 use crate::audio::SpeechTicks;
+use crate::labels::{PADDING, lay_out_labels};
 use crate::layout::{CANVAS, Picture, Region, STAGE, Tile};
 use crate::plan::Segment;
 use crate::seminar::TICK_MS;
@@ -32,10 +33,6 @@ const POINTER_SHAPE: &str =
     "m 0 -11 b 6 -11 11 -6 11 0 b 11 6 6 11 0 11 b -6 11 -11 6 -11 0 b -11 -6 -6 -11 0 -11";
 /// A speaker stays highlighted through a pause of this length.
 const SPEECH_HOLD_MS: u64 = 600;
-const MAX_LABEL_WIDTH: u32 = 600;
-/// The room that a label of one line and one of several lines need.
-const MIN_LABEL_HEIGHT: u32 = 56;
-const MAX_LABEL_HEIGHT: u32 = 200;
 const TEXT_INSET: u32 = 10;
 const MAX_TITLE_LENGTH: usize = 80;
 
@@ -44,8 +41,6 @@ mod alignment {
     pub const BOTTOM_LEFT: u8 = 1;
     pub const CENTER: u8 = 5;
     pub const TOP_LEFT: u8 = 7;
-    /// The difference between a right and a left alignment.
-    pub const RIGHT_OFFSET: u8 = 2;
 }
 
 struct Script {
@@ -62,14 +57,7 @@ pub(crate) fn format_overlay(
     turns: &[Turn],
     speech_ticks: &SpeechTicks,
 ) -> String {
-    let Region { width, height, .. } = CANVAS;
-    let mut script = Script {
-        text: format!(
-            "[Script Info]\nScriptType: v4.00+\nPlayResX: {width}\nPlayResY: {height}\nWrapStyle: 1\n{STYLES}"
-        ),
-        range_ms: segment.range_ms.clone(),
-        event_count: 0,
-    };
+    let mut script = Script::new(segment.range_ms.clone());
     let layout = &segment.layout;
     let mut short_title: String = title.chars().take(MAX_TITLE_LENGTH).collect();
     if short_title.len() < title.len() {
@@ -113,6 +101,17 @@ pub(crate) fn format_overlay(
 }
 
 impl Script {
+    fn new(range_ms: Range<u64>) -> Self {
+        let Region { width, height, .. } = CANVAS;
+        Self {
+            text: format!(
+                "[Script Info]\nScriptType: v4.00+\nPlayResX: {width}\nPlayResY: {height}\nWrapStyle: 1\n{STYLES}"
+            ),
+            range_ms,
+            event_count: 0,
+        }
+    }
+
     fn add_tile(&mut self, tile: &Tile, speaker_name: &str, has_screen: bool) {
         let range_ms = self.range_ms.clone();
         let region = shrink_region(tile.region, TEXT_INSET);
@@ -176,16 +175,17 @@ impl Script {
     }
 
     fn add_focus(&mut self, range_ms: &Range<u64>, screen: Region, focus: &Focus) {
-        let areas = focus
-            .rectangles
-            .iter()
-            .map(|&rectangle| convert_rectangle(screen, rectangle));
-        for area in areas.clone() {
+        let areas: Vec<_> = (focus.rectangles.iter())
+            .map(|&rectangle| convert_rectangle(screen, rectangle))
+            .collect();
+        for &area in &areas {
             self.add_rectangle(range_ms, "Focus", area);
         }
-        for (area, label) in areas.zip(focus.labels.iter()) {
-            let (region, alignment) = position_label(area);
-            self.add_text(range_ms, "Label", region, alignment, label);
+        for label in lay_out_labels(&areas, &focus.labels) {
+            let Region { x, y, .. } = shrink_region(label.region, PADDING);
+            let lines = Vec::from_iter(label.lines.iter().map(|line| escape_text(line)));
+            let text = format!(r"{{\an7\q2\pos({x},{y})}}{}", lines.join(r"\N"));
+            self.add_event(range_ms, "Label", CANVAS, &text);
         }
     }
 
@@ -269,35 +269,6 @@ fn list_values<T: PartialEq>(
         .collect()
 }
 
-/// Returns the region and the alignment of the label of `area`, away from the nearest edges.
-fn position_label(area: Region) -> (Region, u8) {
-    let (space_above, space_below) = (area.y, CANVAS.height - area.y - area.height);
-    let (y, height, mut alignment) = if space_above.max(space_below) < MIN_LABEL_HEIGHT {
-        (area.y, area.height, alignment::TOP_LEFT)
-    } else if space_above >= space_below.min(MAX_LABEL_HEIGHT) {
-        (0, space_above, alignment::BOTTOM_LEFT)
-    } else {
-        (area.y + area.height, space_below, alignment::TOP_LEFT)
-    };
-    let mut x = area.x;
-    if x + MAX_LABEL_WIDTH > STAGE.width {
-        x = (area.x + area.width).saturating_sub(MAX_LABEL_WIDTH);
-        alignment += alignment::RIGHT_OFFSET;
-    }
-    (
-        shrink_region(
-            Region {
-                x,
-                y,
-                width: MAX_LABEL_WIDTH,
-                height,
-            },
-            TEXT_INSET,
-        ),
-        alignment,
-    )
-}
-
 fn shrink_region(region: Region, inset: u32) -> Region {
     Region {
         x: region.x + inset,
@@ -335,4 +306,102 @@ fn escape_text(text: &str) -> String {
         .replace('{', r"\{")
         .replace('}', r"\}")
         .replace(char::is_control, " ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the bounding box `[left, top, right, bottom]` of the label `index` of `focus`, as libass draws it.
+    fn render_label(focus: &Focus, index: usize) -> [u32; 4] {
+        let mut script = Script::new(0..1000);
+        script.add_focus(&(0..1000), STAGE, focus);
+        let (labels, others): (Vec<_>, Vec<_>) = script
+            .text
+            .lines()
+            .partition(|line| line.contains(",Label,"));
+        let header = others
+            .into_iter()
+            .filter(|line| !line.starts_with("Dialogue"));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(
+            &file,
+            Vec::from_iter(header.chain([labels[index]])).join("\n"),
+        )
+        .unwrap();
+        let filter = format!(
+            "color=black:s=1920x1080,ass={},format=gray",
+            file.path().display()
+        );
+        let arguments = [
+            "-v",
+            "error",
+            "-f",
+            "lavfi",
+            "-i",
+            &filter,
+            "-frames:v",
+            "1",
+            "-f",
+            "rawvideo",
+            "-",
+        ];
+        let pixels = std::process::Command::new("ffmpeg")
+            .args(arguments)
+            .output()
+            .unwrap()
+            .stdout;
+        let positions = (0..).zip(pixels).filter(|&(_, value)| value > 100);
+        positions.fold(
+            [u32::MAX, u32::MAX, 0, 0],
+            |[left, top, right, bottom], (offset, _)| {
+                let (x, y) = (offset % CANVAS.width, offset / CANVAS.width);
+                [left.min(x), top.min(y), right.max(x), bottom.max(y)]
+            },
+        )
+    }
+
+    #[test]
+    fn labels_are_whole_and_clear_of_each_other() {
+        let entries = [
+            (400, 2000, "The first of two neighbors".into()),
+            (650, 2000, "The second of two neighbors".into()),
+            (3800, 1000, "W".repeat(100)),
+            (0, 0, "A long label ".repeat(19)),
+        ];
+        let create_rectangle = |&(x, y, _): &(u16, u16, String)| Rectangle {
+            top_left: Point { x, y },
+            bottom_right: Point {
+                x: x + 200,
+                y: y + 400,
+            },
+        };
+        let focus = Focus {
+            rectangles: entries.iter().map(create_rectangle).collect(),
+            labels: entries
+                .iter()
+                .map(|entry| entry.2.as_str().into())
+                .collect(),
+            ..Focus::default()
+        };
+        let boxes = [0, 1, 2, 3].map(|index| render_label(&focus, index));
+        for (index, &[left, top, right, bottom]) in boxes.iter().enumerate() {
+            assert!(
+                0 < left
+                    && left < right
+                    && right < STAGE.width
+                    && 0 < top
+                    && bottom < STAGE.height - 1,
+                "{boxes:?}"
+            );
+            let is_apart = |other: &[u32; 4]| {
+                right < other[0] || other[2] < left || bottom < other[1] || other[3] < top
+            };
+            assert!(boxes[..index].iter().all(is_apart), "{boxes:?}");
+        }
+        assert!(
+            boxes[2][3] - boxes[2][1] > 90,
+            "the long word is not broken: {boxes:?}"
+        );
+    }
 }

@@ -1,21 +1,28 @@
 /** @file Draws the presenter's pointer and focus areas. */
 
 import { createElement, findElement, renderList } from "../dom.js";
+import { layOutLabels } from "./label-layout.js";
 
 /** @typedef {{grant: string, scene: number}} DrawnScene The scene of the frame on the canvas. */
 
-/** The fractions of the screen's height that a label of one line and one of several lines need. */
-const MIN_LABEL_HEIGHT = 0.06;
-const MAX_LABEL_HEIGHT = 0.2;
-
-/**
- * A label is inside its area only if the area has almost the height of the screen.
- * @param {FocusArea} area
- */
-function chooseLabelPosition({ y, height }) {
-  const spaceBelow = 1 - y - height;
-  if (Math.max(y, spaceBelow) < MIN_LABEL_HEIGHT) return "inside";
-  return y >= Math.min(spaceBelow, MAX_LABEL_HEIGHT) ? "above" : "below";
+/** Moves each label to a free position beside its area. It depends on the size of the screen. */
+export function positionLabels() {
+  const container = findElement("#focus-areas");
+  const screen = container.getBoundingClientRect();
+  const readBox = (/** @type {Element} */ element) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    return { x: x - screen.x, y: y - screen.y, width, height };
+  };
+  const labels = [...container.querySelectorAll("bdi")].map((element) => {
+    const parent = /** @type {HTMLElement} */ (element.parentElement);
+    return { element, area: readBox(parent), size: readBox(element), borderWidth: parent.clientLeft };
+  });
+  // A large label has the fewest free positions, so it chooses first.
+  labels.sort((first, second) => second.size.height - first.size.height);
+  for (const [index, { x, y }] of layOutLabels(labels, [...container.children].map(readBox), screen).entries()) {
+    const { element, area, borderWidth } = labels[index];
+    Object.assign(element.style, { left: `${x - area.x - borderWidth}px`, top: `${y - area.y - borderWidth}px` });
+  }
 }
 
 /**
@@ -48,13 +55,11 @@ export function renderOverlay(state, drawn) {
   const pointerElement = findElement("#pointer");
   pointerElement.hidden = !(focus.grant === drawn?.grant && pointer?.scene === drawn.scene);
   if (pointer) positionElement(pointerElement, pointer);
-  renderList("#focus-areas", getVisibleAreas(state, drawn), (area) => {
+  const isChanged = renderList("#focus-areas", getVisibleAreas(state, drawn), (area) => {
     const element = createElement("div", { className: "focus-area" });
-    // Labels point away from the nearest edges, so that they stay on the screen.
-    element.dataset.labelPosition = chooseLabelPosition(area);
-    element.classList.toggle("near-right", area.x > 0.6);
     if (area.label) element.append(createElement("bdi", {}, area.label));
     positionElement(element, area);
     return element;
   });
+  if (isChanged) positionLabels();
 }

@@ -4,7 +4,7 @@ import { PageHistory } from "../deck/page-history.js";
 import { findElement, formatDuration, setText, showPlaceholder } from "../dom.js";
 import { explainEmptyStage, explainFreeze } from "../explanations.js";
 import { PicturePlayer } from "../media/picture-player.js";
-import { renderOverlay } from "./overlay.js";
+import { positionLabels, renderOverlay } from "./overlay.js";
 import { ScreenSelection } from "./screen-selection.js";
 
 /**
@@ -56,6 +56,7 @@ export class Stage {
   constructor(session, audio) {
     this.#audio = audio;
     this.#session = session;
+    new ResizeObserver(positionLabels).observe(this.#screen);
     addEventListener("keydown", (event) => {
       const isControl = /** @type {Element} */ (event.target).closest("button, input, textarea, select, video, dialog");
       if (event.key !== " " || !this.clipPlayer || isControl || event.defaultPrevented) return;
