@@ -10,6 +10,7 @@ import {
   openConsole,
   openSlides,
   waitForScreenSample,
+  waitForStablePosition,
   waitForText,
 } from "./support/browser.js";
 import { Network } from "./support/network.js";
@@ -38,19 +39,43 @@ describe("an interrupted presenter", () => {
     await waitForText(viewer, "#subtitle", "Presented by Namur");
   });
 
-  it("has labels that stay on the screen and outside their focus areas", async () => {
+  it("has labels that stay on the screen, outside their focus areas and clear of each other", async () => {
     const areas = [
+      { x: 0.1, y: 0.45, width: 0.05, height: 0.1, label: "The first of two neighbors" },
+      { x: 0.16, y: 0.45, width: 0.05, height: 0.1, label: "The second of two neighbors" },
+      { x: 0.59, y: 0.6, width: 0.05, height: 0.1, label: "W".repeat(100) },
       { x: 0.05, y: 0.02, width: 0.4, height: 0.12, label: "Title" },
       { x: 0.65, y: 0.09, width: 0.3, height: 0.1, label: "A long label ".repeat(12) },
       { x: 0.05, y: 0.8, width: 0.4, height: 0.19, label: "Footnote" },
     ];
     await presenterStation.sendRequest("PUT", "focus", { areas });
     await waitForText(viewer, "#focus-areas bdi", "Footnote");
-    const screen = await viewer.locator("#screen").boundingBox();
-    for (const element of await viewer.locator("#focus-areas > div").all()) {
-      const [area, label] = [await element.boundingBox(), await element.locator("bdi").boundingBox()];
-      assert.ok(label.y >= screen.y && label.y + label.height <= screen.y + screen.height);
-      assert.ok(label.y >= area.y + area.height || label.y + label.height <= area.y);
+    const readBoxes = (selector) =>
+      viewer
+        .locator(selector)
+        .evaluateAll((elements) => elements.map((element) => element.getBoundingClientRect().toJSON()));
+    const isOverlapping = (first, second) =>
+      first.left < second.right && second.left < first.right && first.top < second.bottom && second.top < first.bottom;
+    for (const size of [{ width: 700, height: 900 }, { width: 1920, height: 700 }, viewer.viewportSize()]) {
+      await viewer.setViewportSize(size);
+      await viewer.evaluate(() => new Promise((resolve) => window.requestAnimationFrame(() => setTimeout(resolve))));
+      const [[screen], boxes, labels] = await Promise.all(
+        ["#screen", "#focus-areas > div", "#focus-areas bdi"].map(readBoxes),
+      );
+      for (const [index, label] of labels.entries()) {
+        const margins = [
+          label.left - screen.left,
+          label.top - screen.top,
+          screen.right - label.right,
+          screen.bottom - label.bottom,
+        ];
+        assert.ok(Math.min(...margins) > -0.5, `label ${index} is cut off at a width of ${size.width}`);
+        const others = [boxes[index], ...labels.slice(0, index)];
+        assert.ok(
+          !others.some((other) => isOverlapping(label, other)),
+          `label ${index} overlaps at a width of ${size.width}`,
+        );
+      }
     }
   });
 
@@ -66,6 +91,17 @@ describe("an interrupted presenter", () => {
         .evaluate((element) => window.getComputedStyle(element).backgroundColor);
     assert.notEqual(await getColor("#frozen-banner"), await getColor("#focus-areas bdi"));
     await viewer.locator("#frozen-banner").waitFor({ state: "hidden" });
+  });
+
+  it("sees a hand-over as pending, and is told when its target does not answer", async () => {
+    await waitForStablePosition(presenter.getByRole("button", { name: "Make presenter" }));
+    network.injectFault("cut", viewerStation, 4, "down");
+    await presenter.getByRole("button", { name: "Make presenter" }).click();
+    await waitForText(presenter, ".hand-over", "Handing over…");
+    await waitForText(presenter, "#messages", "Mons did not answer, so you are still the presenter");
+    const { own } = await presenterStation.getState();
+    assert.deepEqual([own.presenter, own.hand_over.status], ["presenting", "refused"]);
+    await waitForText(viewer, "#floor-detail", "Every campus can hear you");
   });
 
   it("sees no off-air notice when a client releases the floor that it requested", async () => {

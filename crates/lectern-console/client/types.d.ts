@@ -173,6 +173,7 @@ interface OwnStatus {
   grant: string | null;
   screen: { scene: number; page: number | null } | null;
   presenter: "idle" | "waiting" | "presenting";
+  hand_over: { grant: string; status: "pending" | "accepted" | "refused" } | null;
   questions: Question[];
   answer: { counts: number[]; status: AnswerStatus } | null;
   called: boolean;

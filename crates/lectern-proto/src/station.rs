@@ -370,6 +370,11 @@ impl Station {
         Slot::ALL.into_iter().filter_map(get_max_delay).max()
     }
 
+    /// Returns this station's newest offer of the presenter role.
+    pub fn get_hand_over(&self) -> Option<lectern_types::HandOver> {
+        self.floor.get_hand_over()
+    }
+
     /// Returns [`FloorView::silence_ms`] at `now`. Events report only its coarse changes.
     pub fn get_silence_ms(&self, now: LocalTime) -> [u32; SLOT_COUNT] {
         self.floor.get_silence_ms(now)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lectern_types::{GrantId, LocalTime, PresenterStatus, Slot};
+use lectern_types::{GrantId, HandOver, HandOverStatus, LocalTime, PresenterStatus, Slot};
 use lectern_wire::control::PresenterState;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,9 @@ pub struct Presenter {
     acceptance_deadline: Option<LocalTime>,
     /// When a resumed role is released, unless the user has asked for it by then.
     pub request_deadline: Option<LocalTime>,
+    /// The newest offer of this process, for its user. No decision depends on it.
+    #[serde(skip)]
+    pub hand_over: Option<HandOver>,
 }
 
 impl Presenter {
@@ -113,6 +116,8 @@ impl Presenter {
             deadline: now + OFFER_TIMEOUT,
         });
         self.set_role(Role::Presenting { offer });
+        let status = HandOverStatus::Pending;
+        self.hand_over = Some(HandOver { target, status });
     }
 
     pub fn get_status(&self) -> PresenterStatus {
@@ -207,6 +212,7 @@ impl Presenter {
             } else if list_other_holders(now, own_slot, channel).any(|other| {
                 other.holder.grant == offer.target && other.presenter_state == acceptance
             }) {
+                self.finish_hand_over(HandOverStatus::Accepted);
                 self.release_role();
                 self.request_time = self.is_requested_after_offer.then_some(now.time);
             }
@@ -271,8 +277,17 @@ impl Presenter {
             .is_some_and(|time| !now.is_within(VACANCY_LIMIT, time))
     }
 
+    fn finish_hand_over(&mut self, status: HandOverStatus) {
+        if let Some(hand_over) = &mut self.hand_over
+            && hand_over.status == HandOverStatus::Pending
+        {
+            hand_over.status = status;
+        }
+    }
+
     fn set_role(&mut self, role: Role) {
         if role != self.role {
+            self.finish_hand_over(HandOverStatus::Refused);
             self.role = role;
             self.version = self.version.wrapping_add(1);
             self.run = EchoRun::default();

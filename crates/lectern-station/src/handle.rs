@@ -129,6 +129,11 @@ impl StationHandle {
         driver.presenter_loss.get_name(&driver.views.floor)
     }
 
+    /// Returns this station's newest offer of the presenter role.
+    pub fn get_hand_over(&self) -> Option<lectern_types::HandOver> {
+        self.0.lock_driver().station.get_hand_over()
+    }
+
     /// Returns what this station's screen shows on air, which needs no echo.
     pub fn get_sent_screen(&self) -> Option<SentScreen> {
         let driver = self.0.lock_driver();

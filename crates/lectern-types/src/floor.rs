@@ -81,6 +81,27 @@ pub enum PresenterStatus {
     Presenting,
 }
 
+/// An offer of the presenter role to another holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HandOver {
+    /// The holder to which the role is offered.
+    pub target: GrantId,
+    /// The outcome so far.
+    pub status: HandOverStatus,
+}
+
+/// The outcome of a [`HandOver`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HandOverStatus {
+    /// The target has not answered yet.
+    Pending,
+    /// The target has answered, and this station has released the role.
+    Accepted,
+    /// The offer ended without an answer.
+    Refused,
+}
+
 /// The result of arbitration as one station sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FloorView {

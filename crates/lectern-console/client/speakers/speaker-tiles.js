@@ -3,6 +3,7 @@
 import { sendCommand } from "../api.js";
 import { findElement, insertChildAt, setText } from "../dom.js";
 import { explainCountdown, isCountdownOpen } from "../explanations.js";
+import { showNotice } from "../notices.js";
 import { reconcileMap } from "../reconcile.js";
 import { CameraPicture } from "./camera-picture.js";
 import { createMuteButton, renderMuteButton } from "./mute-button.js";
@@ -22,6 +23,7 @@ class SpeakerTile {
   #preview = findElement("video", HTMLVideoElement, this.element);
   /** @type {MediaStreamTrack | null} */
   #previewTrack = null;
+  #isHandingOver = false;
 
   /** @param {App} app */
   constructor(app) {
@@ -31,7 +33,7 @@ class SpeakerTile {
 
   /** @param {Speaker} speaker */
   render(speaker) {
-    const { session, audio, stage } = this.#app;
+    const { audio, stage } = this.#app;
     this.#renderVideo(speaker);
     this.element.classList.toggle("on-stage", speaker.grant === stage.speaker?.grant);
     this.element.classList.toggle("speaking", audio.isSpeaking(speaker.grant));
@@ -46,11 +48,7 @@ class SpeakerTile {
         stage.selection.pinnedGrant = speaker.grant;
       },
     });
-    this.#findPart(".hand-over").classList.toggle("primary", session.presenterCandidates.includes(speaker));
-    Object.assign(this.#findPart(".hand-over"), {
-      hidden: !session.isPresenting || speaker.isOwn || !speaker.isHeard,
-      onclick: () => sendCommand("DELETE", "presenter", { to_slot: speaker.slot }),
-    });
+    this.#renderHandOver(speaker);
     renderMuteButton(this.#muteButton, speaker, audio);
     this.#renderRequests(speaker);
   }
@@ -58,6 +56,23 @@ class SpeakerTile {
   close() {
     this.picture.close();
     this.element.remove();
+  }
+
+  /** @param {Speaker} speaker */
+  #renderHandOver(speaker) {
+    const [{ session }, button] = [this.#app, this.#findPart(".hand-over")];
+    const handOver = session.state.own.hand_over;
+    const status = handOver?.grant === speaker.grant ? handOver.status : null;
+    if (this.#isHandingOver && status === "refused" && session.isPresenting) {
+      showNotice(`${speaker.name} did not answer, so you are still the presenter. Try again.`);
+    }
+    this.#isHandingOver = status === "pending";
+    setText(button, this.#isHandingOver ? "Handing over…" : "Make presenter");
+    button.classList.toggle("primary", session.presenterCandidates.includes(speaker));
+    Object.assign(button, {
+      hidden: !session.isPresenting || speaker.isOwn || !speaker.isHeard,
+      onclick: () => sendCommand("DELETE", "presenter", { to_slot: speaker.slot }),
+    });
   }
 
   /**

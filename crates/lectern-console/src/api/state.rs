@@ -7,9 +7,9 @@ use lectern_station::{
 };
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Countdown, FloorStatus, FloorView, Focus, GrantId, LinkStats, MediaKind, MediaRates, MediaSet,
-    OwnAnswer, Pointer, PresenterStatus, Question, QuestionStatus, SceneId, Slot, SlotState,
-    StateView, WaitReason,
+    Countdown, FloorStatus, FloorView, Focus, GrantId, HandOverStatus, LinkStats, MediaKind,
+    MediaRates, MediaSet, OwnAnswer, Pointer, PresenterStatus, Question, QuestionStatus, SceneId,
+    Slot, SlotState, StateView, WaitReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +172,15 @@ pub enum FloorPhase {
     OnAir,
 }
 
+/// An offer of the presenter role.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandOverResponse {
+    /// The grant to which the role is offered.
+    pub grant: GrantText,
+    /// The outcome so far.
+    pub status: HandOverStatus,
+}
+
 /// This station's own requests and capabilities.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnStatus {
@@ -192,6 +201,9 @@ pub struct OwnStatus {
     pub screen: Option<SentScreen>,
     /// The state of the presenter request.
     pub presenter: PresenterStatus,
+    /// This station's newest offer of the presenter role.
+    #[serde(default)]
+    pub hand_over: Option<HandOverResponse>,
     /// The description that this station announces whenever it holds a slot.
     pub description: Arc<str>,
     /// The questions that this station asked, oldest first.
@@ -289,6 +301,10 @@ impl StateResponse {
                 grant: floor.floor_status.grant().map(GrantText),
                 screen: station.get_sent_screen(),
                 presenter: floor.presenter_status,
+                hand_over: station.get_hand_over().map(|hand_over| HandOverResponse {
+                    grant: GrantText(hand_over.target),
+                    status: hand_over.status,
+                }),
                 description: state.own_description.clone(),
                 questions: state
                     .own_questions

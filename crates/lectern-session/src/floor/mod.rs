@@ -147,6 +147,11 @@ impl Floor {
         Ok(())
     }
 
+    /// Returns this station's newest offer of the presenter role.
+    pub fn get_hand_over(&self) -> Option<lectern_types::HandOver> {
+        self.presenter.hand_over
+    }
+
     /// Tells whether random loss takes more than half of the packets. A requester then ranks last.
     pub fn set_downlink_lossy(&mut self, is_lossy: bool) {
         self.channel.is_lossy = is_lossy;

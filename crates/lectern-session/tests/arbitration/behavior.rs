@@ -129,6 +129,26 @@ fn hand_over_reaches_its_target_ahead_of_a_waiting_holder() {
 }
 
 #[test]
+fn hand_over_is_pending_and_then_accepted_or_refused() {
+    use lectern_types::HandOverStatus::{Accepted, Pending, Refused};
+    for mut network in build_networks(3, 2) {
+        network.run_command(0, Floor::request_presenter);
+        network.run_for(2000);
+        for (cut_ms, expected_status, presenter_index) in [(3000, Refused, 0), (0, Accepted, 1)] {
+            let get_status =
+                |network: &Network| Some(network.stations[0].floor.get_hand_over()?.status);
+            network.start_fault(1, Fault::CutDownlink, cut_ms);
+            assert!(network.hand_over_presenter(0, 1));
+            assert_eq!(get_status(&network), Some(Pending));
+            network.wait_until(2100, |network| get_status(network) != Some(Pending));
+            network.run_for(8000);
+            assert_eq!(get_status(&network), Some(expected_status));
+            assert!(network.is_presenting(presenter_index));
+        }
+    }
+}
+
+#[test]
 fn hand_over_requires_the_role_and_another_holder() {
     let mut network = Network::new(2, 1).with_holders(2);
     let offer_role = |network: &mut Network, slot| {
