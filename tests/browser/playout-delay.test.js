@@ -56,6 +56,34 @@ describe("the measurement of audio loss", () => {
     assert.deepEqual([isEverSevere(25, 3), isEverSevere(7, 5), isEverSevere(120, 40)], [true, false, false]);
   });
 
+  /** Returns the window after each second in which `countLostFrames` tells how many of the 100 frames a fade cost. */
+  function listWindows(durationS, countLostFrames) {
+    const loss = new AudioLossWindow();
+    const counts = { gap_count: 0, lost_frame_count: 0, late_frame_count: 0, played_frame_count: 0 };
+    return Array.from({ length: durationS }, (_, second) => {
+      const lostCount = countLostFrames(second);
+      if (lostCount !== null) {
+        counts.gap_count += Number(lostCount > 0);
+        counts.late_frame_count = counts.lost_frame_count += lostCount;
+        counts.played_frame_count += 100 - lostCount;
+      }
+      loss.update(1000 * second, { ...counts }, 1, "");
+      return { ...loss };
+    });
+  }
+
+  it("is not severe after the first fades of a seminar in rain", () => {
+    for (const startS of [0, 100]) {
+      const windows = listWindows(startS + 60, (second) => (second < startS ? null : second < startS + 6 ? 12 : 0));
+      assert.ok(!windows.some(({ isSevere }) => isSevere));
+    }
+  });
+
+  it("ends when a storm gives way to rain that costs 2%", () => {
+    const windows = listWindows(180, (second) => (second % 3 > 0 ? 0 : second < 60 ? 27 : 6));
+    assert.deepEqual([windows[60].isSevere, windows[120].isSevere], [true, false]);
+  });
+
   it("is not severe if the lost audio never arrives, because a longer delay would not help", () => {
     assert.equal(isEverSevere(25, 3, 0.2), false);
   });
@@ -134,6 +162,10 @@ describe("a campus in a storm", () => {
     const fadeTimer = setInterval(() => network.injectFault("cut", hall, 0.4, "down"), 1200);
     context.after(() => clearInterval(fadeTimer));
     await waitForText(operator, "#delay-offer", /\d+% of it is lost.*0\.6 s\s+later/s);
+    const [offer, pictures] = await Promise.all(
+      ["#delay-offer", "#speakers"].map((selector) => operator.locator(selector).boundingBox()),
+    );
+    assert.ok(offer.y >= pictures.y + pictures.height, "the offer covers the pictures");
     assert.equal((await hall.getState()).own.playout_delay_ms, 400);
     assert.ok(await speaker.locator("#delay-offer").isHidden());
   });

@@ -1,23 +1,39 @@
 /** @file The share of the other speakers' audio that this station has recently lost. */
 
-const WINDOW_MS = 30_000;
+const RECENT_WINDOW_MS = 30_000;
+/** Over a shorter time, a few fades of ordinary rain look like a storm. */
+const SUSTAINED_WINDOW_MS = 60_000;
 /** A shorter playout delay skips frames, which the station counts within this time. */
 const SETTLE_DURATION_MS = 2000;
 /** Rain costs about 1% at the default delay, and a storm 9%. */
-const SEVERE_RATIO = 0.03;
+const SEVERE_RATIO = 0.045;
 /** Severe loss ends below this ratio, so that an offer does not flicker. */
-const RECOVERED_RATIO = 0.015;
+const RECOVERED_RATIO = 0.035;
 /** One or two fades say little about the weather. Each leaves a gap in every speaker's audio. */
 const MIN_FADE_COUNT = 4;
-/** A speaker of release 0.3.0, or one with a full slot, sends no late copies for a longer delay to play. */
+/** A speaker with a full slot sends no late copies for a longer delay to play. */
 const MIN_LATE_SHARE = 0.5;
 
+/** @typedef {{time: number, counts: AudioLoss}} Sample */
+
+/**
+ * Returns the share of the frames between two samples that were lost, or NaN without frames.
+ * @param {AudioLoss} first
+ * @param {AudioLoss} last
+ */
+function getLossRatio(first, last) {
+  const lostCount = last.lost_frame_count - first.lost_frame_count;
+  return lostCount / (lostCount + last.played_frame_count - first.played_frame_count);
+}
+
 export class AudioLossWindow {
-  /** NaN without audio. */
+  /** Over the last 30 s. It is NaN without audio. */
   ratio = NaN;
+  /** The same over the last minute. */
+  sustainedRatio = NaN;
   /** Whether a longer delay would recover enough audio to be worth its cost. */
   isSevere = false;
-  /** @type {{time: number, counts: AudioLoss}[]} */
+  /** @type {Sample[]} */
   #samples = [];
   #conditions = "";
   #startTime = 0;
@@ -30,15 +46,27 @@ export class AudioLossWindow {
    */
   update(time, counts, speakerCount, conditions) {
     if (conditions !== this.#conditions) [this.#conditions, this.#startTime] = [conditions, time + SETTLE_DURATION_MS];
-    const startTime = Math.max(this.#startTime, time - WINDOW_MS);
+    const startTime = Math.max(this.#startTime, time - SUSTAINED_WINDOW_MS);
     this.#samples = [...this.#samples.filter((sample) => sample.time >= startTime), { time, counts }];
+    const recentSample = this.#samples.find((sample) => sample.time >= time - RECENT_WINDOW_MS);
     const first = this.#samples[0].counts;
-    const lostCount = counts.lost_frame_count - first.lost_frame_count;
-    this.ratio = lostCount / (lostCount + counts.played_frame_count - first.played_frame_count);
-    const lateShare = (counts.late_frame_count - first.late_frame_count) / lostCount;
+    this.ratio = getLossRatio(recentSample?.counts ?? counts, counts);
+    this.sustainedRatio = getLossRatio(first, counts);
+    const lateShare =
+      (counts.late_frame_count - first.late_frame_count) / (counts.lost_frame_count - first.lost_frame_count);
     const hasEnoughFades = counts.gap_count - first.gap_count >= MIN_FADE_COUNT * speakerCount;
+    // The part of the window without audio counts as free of loss, so the first fades of a seminar decide nothing.
+    const windowRatio = (this.sustainedRatio * this.#getAudioDuration()) / SUSTAINED_WINDOW_MS;
     this.isSevere = this.isSevere
-      ? this.ratio >= RECOVERED_RATIO && lateShare >= MIN_LATE_SHARE / 2
-      : this.ratio >= SEVERE_RATIO && lateShare >= MIN_LATE_SHARE && hasEnoughFades;
+      ? windowRatio >= RECOVERED_RATIO && lateShare >= MIN_LATE_SHARE / 2
+      : windowRatio >= SEVERE_RATIO && lateShare >= MIN_LATE_SHARE && hasEnoughFades;
+  }
+
+  /** Returns the milliseconds from the first to the last sample at which a frame had been played. */
+  #getAudioDuration() {
+    const playingSamples = this.#samples.filter(
+      ({ counts }, index) => counts.played_frame_count > this.#samples[index - 1]?.counts.played_frame_count,
+    );
+    return (playingSamples.at(-1)?.time ?? 0) - (playingSamples.at(0)?.time ?? 0);
   }
 }

@@ -43,12 +43,12 @@ export class PlayoutDelay {
       speakers.length,
       `${session.state.process_id} ${delayMs}`,
     );
-    const { ratio, isSevere } = this.#loss;
+    const { ratio, sustainedRatio, isSevere } = this.#loss;
     setText("#audio-lost", formatPercent(ratio));
     const isDismissed = performance.now() - this.#dismissalTime < DISMISSAL_DURATION_MS;
     const isUseful = isSevere && delayMs < STORM_DELAY_MS && speakers.length > 0 && session.isConnected;
     findElement("#delay-offer").hidden = !isUseful || isDismissed;
-    setText("#delay-offer-loss", `${Math.round(ratio * 100)}%`);
+    setText("#delay-offer-loss", `${Math.round(sustainedRatio * 100)}%`);
     setText("#delay-cost", `${((STORM_DELAY_MS - delayMs) / 1000).toFixed(1)} s`);
   }
 
