@@ -117,11 +117,17 @@ describe("files and recordings", () => {
     }
   });
 
-  it("hands out the open deck with one click", async () => {
+  it("hands out the open deck once the user confirms", async () => {
     await clickButton(sender, "Files");
     await openSlides(sender, [1, 2]);
     await waitUntil("the deck is on air", async () => (await senderStation.getState()).own.floor === "on_air");
+    const { outgoing } = (await senderStation.getState()).files;
     await clickButton(sender, "Hand out");
+    await waitForText(sender, "#send-dialog[open]", "2 slides, including any that you have not shown");
+    await clickButton(sender.locator("#send-dialog"), "Cancel");
+    await clickButton(sender, "Hand out");
+    assert.equal((await senderStation.getState()).files.outgoing.length, outgoing.length);
+    await clickButton(sender.locator("#send-dialog"), "Send");
     const content = await downloadFile(findLink(student, "2 images.zip"));
     assert.ok(["PK", "Slide 1.png", "Slide 2.png"].every((text) => content.includes(text)));
   });

@@ -1,7 +1,7 @@
 /** @file Asks for the repeat time, and hands files to the station one at a time. */
 
 import { sendLongCommand, uploadFile } from "../api.js";
-import { createElement, findElement } from "../dom.js";
+import { createElement, findElement, formatCount } from "../dom.js";
 import { showNotice } from "../notices.js";
 import { formatSize } from "./format.js";
 
@@ -15,6 +15,9 @@ const MAX_FILE_BYTES = 4 * 2 ** 30;
  * @property {number} sentBytes
  * @property {AbortController} controller
  */
+
+/** @param {File} file */
+const describeFile = ({ name, size }) => ({ name, detail: formatSize(size) });
 
 export class FileSender {
   /** @type {Upload[]} */
@@ -36,7 +39,7 @@ export class FileSender {
   async sendFiles(files) {
     const largeFile = files.find(({ size }) => size > MAX_FILE_BYTES);
     if (largeFile) throw new Error(`${largeFile.name} is larger than the limit of ${formatSize(MAX_FILE_BYTES)}.`);
-    const options = files.length > 0 && (await this.#confirmSending(files));
+    const options = files.length > 0 && (await this.#confirmSending(files.map(describeFile)));
     if (!options) return;
     for (const file of files) {
       const upload = { id: `upload-${this.#uploadCount++}`, file, sentBytes: 0, controller: new AbortController() };
@@ -55,21 +58,27 @@ export class FileSender {
 
   /** @param {RecordedSeminar} seminar Its video is ready. */
   async sendVideo({ id, video }) {
-    const options = await this.#confirmSending([{ name: video.name ?? "", size: video.size_bytes ?? 0 }]);
+    const options = await this.#confirmSending([{ name: video.name ?? "", detail: formatSize(video.size_bytes ?? 0) }]);
     if (!options) return;
     showNotice("Preparing the video for sending…", "info");
     await sendLongCommand("POST", `recordings/${id}/send`, options);
     if (findElement("#files-panel").hidden) findElement('[aria-controls="files-panel"]').click();
   }
 
+  /** @param {DeckState} deck */
+  confirmHandout({ name, page_count: pageCount }) {
+    const detail = `${formatCount(pageCount, "slide")}, including any that you have not shown`;
+    return this.#confirmSending([{ name, detail }]);
+  }
+
   /**
    * Resolves to the user's choice, or to null if they cancel or a later drop replaces the question.
-   * @param {{name: string, size: number}[]} files
+   * @param {{name: string, detail: string}[]} files
    * @returns {Promise<{repeat_s?: number} | null>}
    */
   #confirmSending(files) {
-    const items = files.map(({ name, size }) =>
-      createElement("li", {}, createElement("bdi", {}, name), ` (${formatSize(size)})`),
+    const items = files.map(({ name, detail }) =>
+      createElement("li", {}, createElement("bdi", {}, name), ` (${detail})`),
     );
     findElement("#files-to-send").replaceChildren(...items);
     this.#dialog.onclose?.(new Event("close"));

@@ -108,7 +108,7 @@ export class FilesPanel {
   #lostTransfers = [];
   /**
    * The deck that was handed out last, and its transfer.
-   * @type {{deckId: string | undefined, fileId: string} | null}
+   * @type {{deckId: string, fileId: string} | null}
    */
   #handout = null;
   #handoutButtons = [...document.querySelectorAll(/** @type {"button"} */ (".hand-out"))];
@@ -177,11 +177,13 @@ export class FilesPanel {
   }
 
   async #handOutDeck() {
-    const deckId = this.#session.state.deck?.id;
+    const { deck } = this.#session.state;
+    const options = deck && (await this.#sender.confirmHandout(deck));
+    if (!options) return;
     this.#isPreparingDeck = true;
-    const request = sendLongCommand("POST", "deck/send", { deck_id: deckId });
+    const request = sendLongCommand("POST", "deck/send", { ...options, deck_id: deck.id });
     const file = /** @type {OutgoingFile} */ (await request.finally(() => (this.#isPreparingDeck = false)));
-    this.#handout = { deckId, fileId: file.id };
+    this.#handout = { deckId: deck.id, fileId: file.id };
     showNotice(`Sending ${file.name} to every campus. Files shows its progress, and can cancel it.`, "info");
   }
 }
