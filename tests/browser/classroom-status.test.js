@@ -9,6 +9,7 @@ import { after, before, describe, it } from "node:test";
 import { clickButton, clickSettled, launchBrowser, tapSettled, waitForText } from "./support/browser.js";
 import { Campus, waitForInputToSettle } from "./support/campus.js";
 import { openStudentPage, startClassroomStation } from "./support/classroom.js";
+import { assertFailedCommandsAreShown } from "./support/failed-commands.js";
 import { Network } from "./support/network.js";
 
 const openPanel = (page, name) => clickSettled(page.locator(`[aria-controls="${name}-panel"]`));
@@ -212,6 +213,30 @@ describe("the status that a classroom shows", () => {
     await hall.waitForState(({ questions }) => questions.every((question) => question.id !== id));
     await waitForText(bob, "#own-questions", "The presenter calls on you");
     await hall.station.sendRequest("DELETE", "floor");
+  });
+
+  it("shows a message for every command that fails, at the presenter, the campus and a student", async () => {
+    await lecturer.station.sendRequest("POST", "polls", { question: "Again?", options: ["Yes", "No"] });
+    await castVote(ada, "Yes");
+    await askQuestion(ada, "Waiting?");
+    await operator.locator("#student-questions li", { hasText: "Waiting?" }).waitFor({ state: "attached" });
+    const presenter = await lecturer.openConsole();
+    await openPanel(presenter, "questions");
+    await clickButton(presenter.locator("#typed-questions li").first(), "Reply");
+    await presenter.keyboard.type("  ");
+    await presenter.keyboard.press("Enter");
+    await waitForText(presenter, "#messages", "the reply is empty");
+    assert.deepEqual(presenter.errors.splice(0), ["The station refused: the reply is empty."]);
+    // These open devices, or apply after an outage.
+    const exclusions =
+      "#floor, #leave-floor, #comply, #microphone, #camera, [id^=share-], #resume-deck, [id$=fullscreen]";
+    const labels = [];
+    for (const page of [presenter, operator, ada])
+      labels.push(...(await assertFailedCommandsAreShown(page, exclusions)));
+    for (const label of ["confirm-end", "roll-call", "Make presenter", "Send on air", "Yes", "Withdraw"])
+      assert.ok(labels.includes(label), `${label} is not among ${labels}`);
+    await lecturer.closeConsole();
+    await ada.locator("#question-text").fill("");
   });
 
   it("tells students of the end while the lecturer stays on air, and keeps no question for the next", async () => {

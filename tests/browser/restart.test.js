@@ -88,6 +88,16 @@ describe("a restart of the lecturer's station", () => {
     assert.ok(await page.locator("#floor-lost").isHidden());
   });
 
+  it("starts the next seminar live at a viewer who had gone back", async () => {
+    await clickButton(viewer.page, "‹ Back");
+    await viewer.page.locator('canvas[aria-label="Slide 2"]').waitFor();
+    await lecturer.station.sendRequest("PUT", "seminar/end");
+    await waitForText(viewer.page, "#seminar-ended:visible", "The seminar has ended");
+    await lecturer.station.sendRequest("DELETE", "seminar/end");
+    await viewer.page.locator('canvas[aria-label="Slide 2"]').waitFor({ state: "detached" });
+    await waitForText(viewer.page, "#history-position", /^Slide 3 of 3/);
+  });
+
   it("announces a longer loss while it lasts, and keeps the slides under a new grant", async () => {
     const { grant } = await lecturer.getOwnStatus();
     await lecturer.station.stop();

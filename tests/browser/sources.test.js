@@ -237,6 +237,43 @@ describe("the choice of sources", () => {
     assert.ok(page.errors.splice(0).every((message) => /not responding/.test(message)));
   });
 
+  it("says that a mute and a release apply when the station is back, and refuses to undo them", async () => {
+    const page = await presentSlides();
+    await lecturer.station.stop();
+    await clickButton(page, "Mic");
+    await waitForText(page, "#messages .info", "Your microphone goes off as soon as the station is back");
+    await waitForText(page, "#floor-detail", "Your microphone goes off");
+    assert.equal(await isPressed(page, "#microphone"), false);
+    await clickButton(page, "Mic");
+    await waitForText(page, "#messages", "so the microphone stays off");
+    assert.match(page.errors.splice(0).join(), /^[^.]*so the microphone stays off[^,]*$/);
+    await lecturer.station.start();
+    await lecturer.waitForMedia("screen");
+    await waitForText(page, "#floor-label", "Release floor");
+    await lecturer.station.stop();
+    await clickButton(page, "Release floor");
+    await waitForText(page, "#messages .info", "You go off air as soon as the station is back");
+    await lecturer.station.start();
+    await waitForText(page, "#floor-phase", "Not on air");
+    await waitForInputToSettle();
+    assert.equal((await lecturer.getOwnStatus()).requested_media, null);
+  });
+
+  it("brings the slides back after a clip that ends while the station is down", async () => {
+    const page = await presentSlides();
+    await openClip(page);
+    await lecturer.station.stop();
+    await page.locator("#clip-player").evaluate((player) => {
+      player.currentTime = player.duration - 0.2;
+      return player.play();
+    });
+    await page.locator("#clip-player").waitFor({ state: "detached" });
+    await waitForText(page, "#floor-phase", "Disconnected");
+    await lecturer.station.start();
+    await lecturer.waitForState(({ own }) => own.screen?.page === 1);
+    await lecturer.waitForMedia("audio,screen");
+  });
+
   it("refuses a source that is started while the station is down, and brings the slides back", async () => {
     const page = await presentSlides();
     await lecturer.station.stop();

@@ -21,6 +21,14 @@ export class RefusalError extends Error {
   }
 }
 
+/** A request that the station did not answer. */
+export class OutageError extends Error {
+  /** @param {unknown} [cause] */
+  constructor(cause) {
+    super("The station is not responding.", { cause });
+  }
+}
+
 /**
  * The last command of each queue. A mute or a release must not wait behind a command that waits for the disk.
  * @type {Record<"floor" | "other", Promise<unknown>>}
@@ -34,13 +42,14 @@ const previousCommands = { floor: Promise.resolve(), other: Promise.resolve() };
  * @param {object} [body]
  * @returns {Promise<unknown>} Resolves to the response. Rejects with a message for the user.
  */
-export function sendCommand(method, path, body = {}) {
+export async function sendCommand(method, path, body = {}) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const options = { ...encodeCommand(method, body), signal };
   const queue = /^(floor|presenter)/.test(path) ? "floor" : "other";
   const command = previousCommands[queue].then(() => sendRequest(path, options));
   previousCommands[queue] = command.catch(() => {});
-  return command;
+  // That marks `command` as handled. The caller gets another promise, whose unhandled rejection is shown.
+  return await command;
 }
 
 /**
@@ -89,16 +98,25 @@ export async function uploadFile(path, file, signal, onProgress) {
   if (request.status !== 200) throw new RefusalError(request.response?.error, request.status);
 }
 
+/** @param {unknown} cause */
+const throwOutageError = (cause) => Promise.reject(new OutageError(cause));
+
+/**
+ * Like `fetch`, but it rejects with an `OutageError`.
+ * @param {string} path The path after `/api/`.
+ * @param {RequestInit} [options]
+ */
+export const fetchResource = (path, options) => fetch(`/api/${path}`, options).catch(throwOutageError);
+
 /**
  * @param {string} path
  * @param {RequestInit} options
  * @returns {Promise<unknown>}
  */
 async function sendRequest(path, options) {
-  const response = await fetch(`/api/${path}`, options).catch((cause) => {
-    throw new Error("The station is not responding.", { cause });
-  });
-  const result = await response.json();
+  const response = await fetchResource(path, options);
+  // A proxy in front of a stopped station answers with a page of its own.
+  const result = await response.json().catch(throwOutageError);
   if (!response.ok) throw new RefusalError(result.error, response.status);
   if (result?.is_stored === false) showNotice(UNSTORED_NOTICE);
   return result;

@@ -70,13 +70,18 @@ function findOnAirWarning(session) {
 
 /**
  * @param {Session} session
+ * @param {string} pendingChanges Says what applies when the station is back.
  * @returns {{level: string, phase: string, detail: string}}
  */
-export function explainFloor(session) {
+export function explainFloor(session, pendingChanges = "") {
   const { own, slots, problems } = session.state;
   if (!session.isConnected) {
     const warning = session.isFloorRequested ? " It may still be on air." : "";
-    return { level: "bad", phase: "Disconnected", detail: `The station is not responding.${warning}` };
+    return {
+      level: "bad",
+      phase: "Disconnected",
+      detail: pendingChanges || `The station is not responding.${warning}`,
+    };
   }
   if (!own.can_transmit) return { level: "idle", phase: "Receive-only", detail: "This station has no uplink." };
   if (!session.isFloorRequested) {

@@ -4,14 +4,22 @@ import { createElement, findElement } from "./dom.js";
 
 const DISPLAY_DURATION_MS = 8000;
 
+/** @type {WeakMap<Element, ReturnType<typeof setTimeout>>} */
+const removalTimers = new WeakMap();
+
 /**
+ * Shows `message`, or keeps it for longer if it is still shown.
  * @param {string} message
  * @param {"error" | "info"} level
  */
 export function showNotice(message, level = "error") {
-  if (findNotice(message)) return;
-  const notice = findElement("#messages").appendChild(createElement("p", { className: level }, message));
-  setTimeout(() => notice.remove(), DISPLAY_DURATION_MS);
+  const notice =
+    findNotice(message) ?? findElement("#messages").appendChild(createElement("p", { className: level }, message));
+  clearTimeout(removalTimers.get(notice));
+  removalTimers.set(
+    notice,
+    setTimeout(() => notice.remove(), DISPLAY_DURATION_MS),
+  );
 }
 
 /** @param {string} message A notice that is no longer true. */

@@ -136,7 +136,7 @@ export class FloorRequest {
       !this.#sources.isFloorExpected &&
       (wasPresenter || presenter === "idle") &&
       Date.now() - time < LATE_RELEASE_LIMIT_MS;
-    return sendWithdrawal(this.#session, "DELETE", {}, isCurrent).finally(() => this.#sources.closeCaptures());
+    return sendWithdrawal(this.#session, "floor", {}, isCurrent).finally(() => this.#sources.closeCaptures());
   }
 
   /** Ends this tab's part in a request that another tab or a countdown has released. */

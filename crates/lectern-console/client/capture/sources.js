@@ -4,7 +4,7 @@
  * Each command adds or removes the one source that the user switched, so that no tab can undo a mute.
  */
 
-import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
+import { CLIENT_ID, OutageError, RefusalError, sendCommand } from "../api.js";
 import { isSameDeck, uploadDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import { Capture, createOutageError } from "./capture.js";
@@ -12,7 +12,7 @@ import { openClip } from "./clip.js";
 import { closeInput, getSelectedDevice, openInput, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
 import { followScreenSoundMute, getSelection, saveSelection } from "./selection.js";
 import { endOtherCapture } from "./upload-socket.js";
-import { sendWithdrawal } from "./withdrawal.js";
+import { isWithdrawalPending, sendWithdrawal } from "./withdrawal.js";
 
 /** @type {MediaKind[]} */
 export const MEDIA_KINDS = ["audio", "video", "screen"];
@@ -82,6 +82,7 @@ export class Sources {
   /** @param {MediaKind} kind */
   isEnabled(kind) {
     const media = this.#session.state.own.requested_media;
+    if (isWithdrawalPending(kind) || isWithdrawalPending("floor")) return false;
     return this.isStarting(kind) || (media ?? this.listReadyMedia()).includes(kind);
   }
 
@@ -187,6 +188,7 @@ export class Sources {
       }
     }
     if (media) this.#addReconnectedCaptures(media);
+    if (media) this.#finishInterruption(media);
     followScreenSoundMute(this.#session.state.own.screen_sound_muted);
   }
 
@@ -201,6 +203,19 @@ export class Sources {
   }
 
   /**
+   * Forgets the interrupted deck once the station has no capture, and adds it if the station missed its return.
+   * @param {MediaKind[]} media The sources of the floor request.
+   */
+  #finishInterruption(media) {
+    const { own, deck } = this.#session.state;
+    const isCaptured = this.capturedKinds.includes("screen") || own.captured_media.includes("screen");
+    if (isCaptured || !isSameDeck(this.#interruptedDeck, deck)) return;
+    this.#interruptedDeck = null;
+    const isSelected = ["deck", "station"].includes(getSelection("screen"));
+    if (this.isFloorExpected && isSelected && !media.includes("screen")) this.resumeDeck(deck);
+  }
+
+  /**
    * Switches a source on, or changes its device.
    * @param {MediaKind} kind
    * @param {string} deviceId
@@ -208,6 +223,9 @@ export class Sources {
   enable(kind, deviceId = getSelectedDevice(kind, this.#session.state.own)) {
     return this.#startSource(kind, async (signal) => {
       if (deviceId === STATION_INPUT) {
+        // The choice would cancel a mute that waits for the station, and so apply later.
+        await this.#waitForStation(kind);
+        if (signal.aborted) return false;
         saveSelection(kind, "station");
         // The deck closes first, or it would be on air after the capture.
         if (kind === "screen") await sendCommand("DELETE", "deck");
@@ -224,6 +242,13 @@ export class Sources {
     return this.#startSource("screen", async (signal) => this.#sendInput("screen", await openClip(file), signal));
   }
 
+  /** @param {MediaKind} kind The source that stays off if the station is down. */
+  async #waitForStation(kind) {
+    // The newest state is overdue after a stall of this thread too.
+    const isReachable = () => this.#session.isConnected && this.#session.isSocketOpen;
+    if (!(await this.#session.waitUntil(isReachable, STATE_TIMEOUT_MS))) throw createOutageError(kind);
+  }
+
   /**
    * Returns whether `input` became the source of `kind`.
    * @param {MediaKind} kind
@@ -232,12 +257,13 @@ export class Sources {
    */
   async #sendInput(kind, input, signal) {
     if (!input) return false;
-    // The newest state is overdue after a stall of this thread too.
-    const isConnected = await this.#session.waitUntil(() => this.#session.isConnected, STATE_TIMEOUT_MS);
-    if (signal.aborted || !isConnected) {
+    await this.#waitForStation(kind).catch((error) => {
       closeInput(input);
-      if (signal.aborted) return false;
-      throw createOutageError(kind);
+      throw error;
+    });
+    if (signal.aborted) {
+      closeInput(input);
+      return false;
     }
     if (kind === "screen") {
       this.#clipPlayer = input.player;
@@ -293,7 +319,7 @@ export class Sources {
 
   /** Stops this computer's devices, which does not count as muting them. */
   closeCaptures() {
-    this.isDeckChosen = false;
+    [this.isDeckChosen, this.#interruptedDeck] = [false, null];
     for (const kind of MEDIA_KINDS) {
       this.#cancelStart(kind);
       this.#closeCapture(kind);
@@ -303,7 +329,11 @@ export class Sources {
   /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
   stopSharing() {
     const deck = this.#findReturningDeck();
-    return deck ? this.resumeDeck(deck) : this.disable("screen");
+    if (!deck) return this.disable("screen");
+    return this.resumeDeck(deck).catch((error) => {
+      if (!(error instanceof OutageError)) throw error;
+      showNotice("Your slides return as soon as the station is back.", "info");
+    });
   }
 
   #findReturningDeck() {
@@ -435,16 +465,16 @@ export class Sources {
   /**
    * Changes the sources of the floor request, and returns whether there is one. A tab that
    * adds a source becomes an owner of the request, so that closing another tab does not end it.
-   * @param {{add?: MediaKind[], remove?: MediaKind[], mute_screen_sound?: boolean}} change
+   * @param {{add?: MediaKind[], remove?: [MediaKind], mute_screen_sound?: boolean}} change
    * @param {(own: OwnStatus) => boolean} isCurrent Whether a removal that an outage has delayed still applies.
    */
   async sendChange(change, isCurrent = () => false) {
     if (!this.isFloorExpected && !this.#session.isFloorRequested) return false;
     const wasFloorExpected = this.isFloorExpected;
     try {
-      await (change.add
-        ? this.sendSources("PATCH", change)
-        : sendWithdrawal(this.#session, "PATCH", change, isCurrent));
+      if (change.add) await this.sendSources("PATCH", change);
+      else if (change.remove) await sendWithdrawal(this.#session, change.remove[0], change, isCurrent);
+      else await sendCommand("PATCH", "floor", change);
       if (change.add && !wasFloorExpected) this.isFloorExpected = true;
       return true;
     } catch (error) {

@@ -64,6 +64,8 @@ function startViews(session) {
     hidden: !document.fullscreenEnabled,
     onclick: () => findElement(stage.speaker ? "#stage" : "#speakers").requestFullscreen(),
   });
+  // Only the element in full screen is drawn.
+  document.onfullscreenchange = () => (document.fullscreenElement ?? document.body).append(findElement("#messages"));
   for (const element of document.querySelectorAll("[inert]")) element.removeAttribute("inert");
   installActivationGuard();
   // Unlike the console, this page scrolls, also after the finger has left it.

@@ -1,5 +1,6 @@
 /** @file Lets a viewer go back through the pages that a speaker has shown, and return to live. */
 
+import { fetchResource, OutageError } from "../api.js";
 import { createElement, findElement, setText } from "../dom.js";
 import { H264_CONFIG } from "../media/support.js";
 
@@ -43,6 +44,7 @@ export class PageHistory {
   #canvas = null;
   /** The deck of that page, which may return after a restart of its speaker's station. */
   #deckId = NaN;
+  #wasSeminarEnded = false;
   #onChange;
   /** @type {ShownDeck | null} */
   #deck = null;
@@ -79,6 +81,9 @@ export class PageHistory {
   render(state, speaker) {
     const deck = speaker && !speaker.isOwn ? state.shown_decks[speaker.slot] : null;
     if (deck && deck.id !== this.#deckId) [this.#page, this.#canvas, this.#deckId] = [null, null, deck.id];
+    // The next seminar starts live, even with the same deck.
+    if (this.#wasSeminarEnded && !state.seminar_ended) this.#page = this.#canvas = null;
+    this.#wasSeminarEnded = state.seminar_ended;
     [this.#deck, this.#slot] = [deck, speaker?.slot ?? 0];
     this.#renderTools();
   }
@@ -122,12 +127,13 @@ export class PageHistory {
     this.#renderTools();
     let canvas = null;
     try {
-      const response = page === null ? null : await fetch(`/api/slots/${this.#slot}/pages/${page}`);
+      const response = page === null ? null : await fetchResource(`slots/${this.#slot}/pages/${page}`);
       if (response && !response.ok) throw new Error((await response.json()).error);
       canvas = response && (await decodePage(await response.arrayBuffer()));
       canvas?.setAttribute("aria-label", `Slide ${page}`);
     } catch (cause) {
       if (this.#page === page) this.#showPage(null);
+      if (cause instanceof OutageError) throw cause;
       throw new Error(`Slide ${page} is no longer available.`, { cause });
     }
     if (this.#page !== page) return;

@@ -2,6 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { DEFAULT_DEVICE, STATION_INPUT } from "../capture/devices.js";
+import { explainPendingWithdrawals, isWithdrawalPending } from "../capture/withdrawal.js";
 import { listDroppedFiles, setGuestDeck } from "../deck/deck.js";
 import { findElement, setPressed, setText } from "../dom.js";
 import { explainFloor } from "../explanations.js";
@@ -58,14 +59,15 @@ export class SpeakerTools {
   render() {
     const { isFloorRequested, state } = this.#session;
     const sources = this.#sources;
-    const { level, phase, detail } = explainFloor(this.#session);
+    const { level, phase, detail } = explainFloor(this.#session, explainPendingWithdrawals());
     findElement("#floor-lost").hidden = !this.#floor.isLost;
     findElement("#resume-floor").hidden = !this.#session.isConnected;
     findElement("#floor-phase").dataset.level = level;
     setText("#floor-phase", phase);
     const isMicrophonePending = level === "live" && sources.isStarting("audio");
     setText("#floor-detail", isMicrophonePending ? "Starting the microphone. Allow it if the browser asks." : detail);
-    setText("#floor-label", !isFloorRequested ? "Request floor" : state.own.grant ? "Release floor" : "Cancel request");
+    const label = !isFloorRequested ? "Request floor" : state.own.grant ? "Release floor" : "Cancel request";
+    setText("#floor-label", isWithdrawalPending("floor") ? "Releasing…" : label);
     findElement("#floor").className = !isFloorRequested ? "primary" : state.own.grant ? "danger" : "";
     findElement("#speaker-tools").hidden = findElement("#open-devices").hidden = !state.own.can_transmit;
     setPressed("#microphone", sources.isEnabled("audio"));
