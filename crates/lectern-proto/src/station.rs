@@ -282,6 +282,7 @@ impl Station {
             self.short_grants.poll_timeout(),
             self.state.poll_timeout(),
             self.get_next_send_time(),
+            self.lesson.clearance.poll_timeout(),
             (self.file_sender.as_ref()).and_then(|sender| sender.request.change_time),
         ]
         .into_iter()
@@ -296,7 +297,7 @@ impl Station {
             .set_max_announcement_rate(self.state.get_announcement_rate_bps());
         let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
-        self.write_events(now);
+        self.update_own_turn(now);
         if let Some(packet) = &mut control_packet {
             self.handle_own_control_packet(now, packet);
             if is_release(packet.kind, &packet.body) {
@@ -409,6 +410,9 @@ impl Station {
         }
         self.check_restored_grant(header);
         self.uplink.record_packet(now, arrival_time, header, body);
+        if self.uplink.is_own_grant(header.grant) {
+            self.record_lesson_echo(arrival_time);
+        }
         self.apply_usable_rate();
         self.monitor.record_packet(
             arrival_time,
@@ -433,7 +437,7 @@ impl Station {
         }
         self.propagate_changes(now);
         if is_release(header.kind, body) {
-            (self.lesson).add_literals(header.grant, find_release_literals(body)?)?;
+            (self.lesson).add_literals(now, header.grant, find_release_literals(body)?)?;
         }
         if is_ending_release(header.kind, body) {
             self.state.handle_ending_release(now, header.grant);
@@ -553,7 +557,7 @@ impl Station {
         self.floor.set_policy(now, self.state.get_floor_policy());
         if let Some(view) = self.state.poll_view() {
             self.update_submission_bodies(now);
-            self.lesson.events.handle_view(&view);
+            self.lesson.handle_view(now, &view);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
         }

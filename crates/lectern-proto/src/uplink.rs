@@ -60,6 +60,11 @@ impl Uplink {
         self.sealer.skip_sequences(counters.next_sequences);
     }
 
+    /// Returns whether this station's newest packet had `grant`.
+    pub(crate) fn is_own_grant(&self, grant: GrantId) -> bool {
+        self.grant == Some(grant)
+    }
+
     /// Passes an authenticated packet to the controller if it is an echo.
     pub(crate) fn record_packet(
         &mut self,
@@ -68,7 +73,7 @@ impl Uplink {
         header: &Header,
         body: &[u8],
     ) {
-        if self.grant == Some(header.grant) {
+        if self.is_own_grant(header.grant) {
             let datagram_bytes = HEADER_BYTES + body.len() + TAG_BYTES;
             self.controller
                 .record_echo(now, arrival_time, header.send_time, datagram_bytes);

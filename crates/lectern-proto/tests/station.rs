@@ -1,5 +1,7 @@
 //! Tests of whole stations on a lossless channel with 270 ms of delay.
 
+#[path = "station/clearance.rs"]
+mod clearance;
 #[path = "station/deck.rs"]
 mod deck;
 #[path = "station/foreign_key.rs"]
@@ -36,6 +38,8 @@ struct Network {
     outputs: [Outputs; 2],
     in_flight: VecDeque<(LocalTime, Vec<u8>)>,
     is_listener_cut: bool,
+    /// The station whose packets do not reach the channel.
+    cut_uplink: Option<usize>,
 }
 
 impl Network {
@@ -53,6 +57,7 @@ impl Network {
             outputs: Default::default(),
             in_flight: VecDeque::new(),
             is_listener_cut: false,
+            cut_uplink: None,
         };
         if is_recorded {
             network.stations.iter_mut().for_each(Station::enable_lesson);
@@ -121,11 +126,15 @@ impl Network {
     }
 
     fn poll_stations(&mut self) {
-        for (station, outputs) in self.stations.iter_mut().zip(&mut self.outputs) {
+        for (index, (station, outputs)) in
+            self.stations.iter_mut().zip(&mut self.outputs).enumerate()
+        {
             station.handle_timeout(self.now);
             while let Some(Transmit { datagram, .. }) = station.poll_transmit(self.now) {
-                self.in_flight
-                    .push_back((self.now + Duration::from_millis(270), datagram.clone()));
+                if self.cut_uplink != Some(index) {
+                    self.in_flight
+                        .push_back((self.now + Duration::from_millis(270), datagram.clone()));
+                }
                 outputs.packets.push(datagram);
             }
             while let Some(event) = station.poll_event(self.now) {

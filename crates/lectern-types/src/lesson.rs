@@ -103,11 +103,26 @@ impl LogChunk {
     }
 }
 
+/// Which bytes of this station's own turn may be delivered by repair. The others are withheld.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clearance {
+    /// The turn.
+    pub turn: TurnId,
+    /// The cleared bytes of each layer, in addition to those of earlier clearances.
+    pub ranges: [Range<u64>; Layer::ALL.len()],
+    /// Whether the station is in an outage, whose bytes a later clearance decides.
+    pub is_in_outage: bool,
+    /// Whether withheld bytes may follow a request to mute or release that the station missed.
+    pub needs_confirmation: bool,
+}
+
 /// What the protocol passes to the storage and repair of lessons.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LessonInput {
     /// Bytes of a log.
     Chunk(LogChunk),
+    /// The state of an own turn's delivery.
+    Clearance(Clearance),
     /// The body of a repair packet, possibly this station's echo.
     Packet {
         /// The sender.

@@ -12,6 +12,7 @@ use lectern_wire::lesson::literal::append_release_literals;
 use lectern_wire::lesson::record::{ClockSample, RecordContent, Status, TurnEnd};
 
 use super::literals::LiteralQueue;
+use super::requests::RequestList;
 
 /// The shortest time between two samples of the state.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,6 +48,8 @@ struct OpenTurn {
     repeat_time: LocalTime,
     /// When the newest focus areas were logged, and their share of the log as a time.
     focus_time: (LocalTime, Duration),
+    /// `None` while the speaker is not the presenter.
+    requests: Option<RequestList>,
     literals: LiteralQueue,
 }
 
@@ -81,7 +84,10 @@ impl EventWriter {
     }
 
     /// Takes the seminar and the presenter's overlay from a new `view`.
-    pub fn handle_view(&mut self, view: &StateView) {
+    pub fn handle_view(&mut self, now: LocalTime, view: &StateView) {
+        if let Some(requests) = self.turn.as_mut().and_then(|turn| turn.requests.as_mut()) {
+            requests.handle_view(now, &view.chair);
+        }
         let overlay = view.unechoed_overlay.clone();
         (self.current.pointer, self.current.focus) =
             overlay.unwrap_or_else(|| (view.pointer, view.focus.clone()));
@@ -117,6 +123,7 @@ impl EventWriter {
             next_sample_time: now,
             repeat_time: now,
             focus_time: (now, Duration::ZERO),
+            requests: None,
             literals: LiteralQueue::default(),
         });
         turn.next_sample_time = now + SAMPLE_INTERVAL;
@@ -150,6 +157,10 @@ impl EventWriter {
             }));
             turn.logged.status = status;
         }
+        turn.requests = is_presenter.then(|| turn.requests.take().unwrap_or(RequestList::new(now)));
+        if let Some(requests) = turn.requests.as_ref().filter(|_| is_repeat_due) {
+            append_event(RecordContent::Requests(requests.build_history(now)));
+        }
         if pointer != turn.logged.pointer || is_log_idle || (is_repeat_due && pointer.is_some()) {
             append_event(RecordContent::Pointer(pointer));
             turn.logged.pointer = pointer;
@@ -168,6 +179,10 @@ impl EventWriter {
             let share = Duration::from_secs_f64(byte_count as f64 / FOCUS_BYTES_PER_SECOND);
             (turn.focus_time, turn.logged.focus) = ((now, share), focus);
         }
+    }
+
+    pub fn is_turn_open(&self) -> bool {
+        self.turn.is_some()
     }
 
     /// Appends the last record of the open turn. A grant that only sent files has no turn.

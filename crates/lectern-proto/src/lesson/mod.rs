@@ -1,6 +1,9 @@
-//! The events of a speaker's own turn in the lesson's log, and the packets that carry them.
+//! A speaker's own turn in the lesson's log: its events, and which of its bytes may be delivered.
 
+mod clearance;
 mod events;
 mod literals;
+mod requests;
 
+pub(crate) use clearance::{Chair, ClearanceTracker};
 pub(crate) use events::EventWriter;

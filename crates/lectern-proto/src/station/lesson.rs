@@ -9,13 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use lectern_media::{LogEntry, MediaSender};
 use lectern_types::{
-    ChunkOrigin, GrantId, LessonInput, LocalTime, LogChunk, PresenterStatus, RepairDemand,
+    ChunkOrigin, GrantId, Layer, LessonInput, LocalTime, LogChunk, PresenterStatus, RepairDemand,
+    StateView,
 };
 use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
+use lectern_wire::lesson::record::{Record, RecordContent};
 use lectern_wire::{MAX_BODY_BYTES, ParseError, Reader, SMALL_BODY_BYTES};
 
 use super::Station;
-use crate::lesson::EventWriter;
+use crate::lesson::{Chair, ClearanceTracker, EventWriter};
 
 /// The inputs that wait for the driver, about 4 s of a full channel. Later ones leave a gap.
 const MAX_INPUT_COUNT: usize = 8192;
@@ -28,6 +30,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(super) struct Lesson {
     pub events: EventWriter,
+    /// It follows no turn unless the driver stores lessons.
+    pub clearance: ClearanceTracker,
     /// `None` unless the driver stores lessons.
     inputs: Option<VecDeque<LessonInput>>,
     pub repair_bodies: VecDeque<Vec<u8>>,
@@ -41,6 +45,7 @@ impl Lesson {
     pub fn new(name: &str) -> Self {
         Self {
             events: EventWriter::new(name),
+            clearance: ClearanceTracker::default(),
             inputs: None,
             repair_bodies: VecDeque::new(),
             is_repair_pending: false,
@@ -50,6 +55,13 @@ impl Lesson {
 
     pub fn is_stored(&self) -> bool {
         self.inputs.is_some()
+    }
+
+    pub fn handle_view(&mut self, now: LocalTime, view: &StateView) {
+        self.events.handle_view(now, view);
+        if let Some(countdown) = view.chair.own_countdown {
+            self.clearance.record_request(now, countdown.id);
+        }
     }
 
     fn push_input(&mut self, build_input: impl FnOnce() -> LessonInput) {
@@ -79,6 +91,23 @@ impl Lesson {
         }
     }
 
+    /// Passes on the new records of the own turn before any clearance names them.
+    fn collect_own_turn(
+        &mut self,
+        now: LocalTime,
+        grant: GrantId,
+        sender: &mut MediaSender,
+        is_ended: bool,
+        chair: Chair,
+    ) {
+        if self.is_stored() {
+            self.collect_captured_entries(grant, sender);
+            let turn = sender.log.get_end(Layer::Base).get_log(grant).turn;
+            self.clearance
+                .record_logs(now, turn, &sender.log, is_ended, chair);
+        }
+    }
+
     /// Passes on the record of a frame that arrived from `grant`.
     pub fn add_received_entry(&mut self, grant: GrantId, entry: &LogEntry) {
         let local_capture_time = Some(entry.capture_time);
@@ -88,15 +117,23 @@ impl Lesson {
     /// Passes on the series of literals in `reader`.
     pub fn add_literals(
         &mut self,
+        now: LocalTime,
         grant: GrantId,
         mut reader: Reader<'_>,
     ) -> Result<(), ParseError> {
         while !reader.is_empty() {
             let literal = Literal::read(&mut reader)?;
+            let (log, offset) = (literal.position.get_log(grant), literal.position.offset);
+            if self.clearance.awaits_history()
+                && let Ok((record, _)) = Record::parse(log, offset, &literal.bytes.to_vec().into())
+                && let RecordContent::Requests(history) = record.content
+            {
+                self.clearance.handle_history(now, &history);
+            }
             self.push_input(|| {
                 LessonInput::Chunk(LogChunk {
-                    log: literal.position.get_log(grant),
-                    offset: literal.position.offset,
+                    log,
+                    offset,
                     bytes: Bytes::copy_from_slice(literal.bytes),
                     origin: ChunkOrigin::Received {
                         local_capture_time: None,
@@ -116,7 +153,7 @@ impl Lesson {
     ) -> Result<(), ParseError> {
         let mut reader = Reader::new(body);
         if reader.read_u8()? == LITERAL_BODY_TYPE {
-            return self.add_literals(grant, reader);
+            return self.add_literals(now, grant, reader);
         }
         self.repair_time = Some(now);
         self.push_input(|| LessonInput::Packet {
@@ -193,8 +230,44 @@ impl Station {
             .then_some(body.len())
     }
 
-    /// Appends the events that are due to the own log.
-    pub(super) fn write_events(&mut self, now: LocalTime) {
+    /// Notes that the user has confirmed or discarded the bytes that needed a confirmation.
+    pub fn record_delivery_decision(&mut self) {
+        self.lesson.clearance.record_user_decision();
+    }
+
+    /// Notes that a packet of this station has come back.
+    pub(super) fn record_lesson_echo(&mut self, now: LocalTime) {
+        self.lesson.clearance.record_echo(now, self.get_chair());
+    }
+
+    /// Appends the events that are due to the own log, and states what may be delivered.
+    pub(super) fn update_own_turn(&mut self, now: LocalTime) {
+        self.write_events(now);
+        let chair = self.get_chair();
+        let lesson = &mut self.lesson;
+        if let Some((grant, sender)) = &mut self.sender
+            && lesson.events.is_turn_open()
+        {
+            lesson.collect_own_turn(now, *grant, sender, false, chair);
+        }
+        if let Some(inputs) = &mut lesson.inputs {
+            lesson.clearance.poll_clearances(now, |clearance| {
+                if inputs.len() < MAX_INPUT_COUNT {
+                    inputs.push_back(LessonInput::Clearance(clearance));
+                }
+            });
+        }
+    }
+
+    fn get_chair(&self) -> Chair {
+        match (self.floor_view.presenter_status, &self.floor_view.presenter) {
+            (PresenterStatus::Presenting, _) => Chair::ThisStation,
+            (_, Some(_)) => Chair::OtherStation,
+            (_, None) => Chair::Nobody,
+        }
+    }
+
+    fn write_events(&mut self, now: LocalTime) {
         if let (Some((grant, sender)), Some(sources)) = (&mut self.sender, self.requested_sources) {
             let is_presenter = self.floor_view.presenter_status == PresenterStatus::Presenting;
             let sample_clocks = || {
@@ -218,9 +291,12 @@ impl Station {
     pub(super) fn replace_sender(&mut self, now: LocalTime, grant: Option<GrantId>) {
         if let Some((ended_grant, mut sender)) = self.sender.take() {
             let is_released = self.requested_sources.is_none();
+            let (has_turn, chair) = (self.lesson.events.is_turn_open(), self.get_chair());
             (self.lesson.events).write_end(now, ended_grant, &mut sender.log, is_released);
-            self.lesson
-                .collect_captured_entries(ended_grant, &mut sender);
+            if has_turn {
+                self.lesson
+                    .collect_own_turn(now, ended_grant, &mut sender, true, chair);
+            }
             self.lesson.repair_bodies.clear();
         }
         self.sender = grant.map(|grant| {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 use lectern_types::limits::MAX_FOCUS_AREA_COUNT;
-use lectern_types::{Focus, GrantId, MediaSet, Point, Pointer, Rectangle, SceneId, Slot};
+use lectern_types::{
+    CountdownId, Focus, GrantId, MediaSet, Point, Pointer, Rectangle, SceneId, Slot,
+};
 
 use super::LogPosition;
 use crate::field::{write_block, write_varint};
@@ -62,6 +64,54 @@ pub struct TurnEnd {
     pub screen_log_bytes: u64,
     /// The final length of the camera layer's log.
     pub camera_log_bytes: u64,
+}
+
+/// The presenter's requests to mute or release that their speakers have not answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RequestHistory {
+    /// No such request of this time before the record's capture time is left out.
+    pub duration_ms: u32,
+    /// The requests, at most 255.
+    pub requests: Vec<UnansweredRequest>,
+}
+
+/// One request of a [`RequestHistory`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnansweredRequest {
+    /// The nonce of the speaker's grant.
+    pub grant_nonce: u64,
+    /// The ID under which the speaker's station shows the request.
+    pub id: CountdownId,
+    /// The time from the request to the record's capture time.
+    pub age_ms: u32,
+}
+
+impl RequestHistory {
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        let duration_ms = reader.read_u32()?;
+        let requests = (0..reader.read_u8()?).map(|_| {
+            Ok(UnansweredRequest {
+                grant_nonce: reader.read_u64()?,
+                id: CountdownId(reader.read_u32()?),
+                age_ms: reader.read_u32()?,
+            })
+        });
+        let requests = requests.collect::<Result<_, _>>()?;
+        Ok(Self {
+            duration_ms,
+            requests,
+        })
+    }
+
+    pub(super) fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u32(self.duration_ms);
+        bytes.put_u8(self.requests.len() as u8);
+        for request in &self.requests {
+            bytes.put_u64(request.grant_nonce);
+            bytes.put_u32(request.id.0);
+            bytes.put_u32(request.age_ms);
+        }
+    }
 }
 
 impl Status {

@@ -5,7 +5,7 @@ use lectern_types::{
     Focus, FrameIndex, LogId, MediaKind, PagePosition, PictureCodec, Pointer, SceneId,
 };
 
-pub use super::event::{ClockSample, Status, TurnEnd};
+pub use super::event::{ClockSample, RequestHistory, Status, TurnEnd, UnansweredRequest};
 use super::event::{read_focus, read_pointer, write_focus, write_pointer};
 use crate::field::{get_varint_length, write_varint};
 use crate::media::Codec;
@@ -24,6 +24,7 @@ const STATUS_TYPE: u8 = 5;
 const POINTER_TYPE: u8 = 6;
 const FOCUS_TYPE: u8 = 7;
 const END_TYPE: u8 = 8;
+const REQUESTS_TYPE: u8 = 9;
 
 const CHECKSUM_BYTES: usize = 4;
 const DISCARDABLE_FLAG: u8 = 0x01;
@@ -50,6 +51,8 @@ pub enum RecordContent {
     Pointer(Option<Pointer>),
     /// The speaker's focus areas. They hold until the next ones.
     Focus(Focus),
+    /// The presenter's requests to speakers.
+    Requests(RequestHistory),
     /// The last record of a base log.
     End(TurnEnd),
     /// A record of this type, which a later release defines.
@@ -157,6 +160,7 @@ impl Record {
             STATUS_TYPE => RecordContent::Status(Status::read(reader)?),
             POINTER_TYPE => RecordContent::Pointer(read_pointer(reader)?),
             FOCUS_TYPE => RecordContent::Focus(read_focus(reader)?),
+            REQUESTS_TYPE => RecordContent::Requests(RequestHistory::read(reader)?),
             END_TYPE => RecordContent::End(TurnEnd::read(reader)?),
             _ => RecordContent::Unknown(record_type, bytes.slice_ref(reader.read_remaining())),
         };
@@ -189,6 +193,10 @@ impl Record {
             RecordContent::Focus(focus) => {
                 write_focus(&mut fields, focus);
                 (FOCUS_TYPE, &[])
+            }
+            RecordContent::Requests(history) => {
+                history.write(&mut fields);
+                (REQUESTS_TYPE, &[])
             }
             RecordContent::End(end) => {
                 end.write(&mut fields);

@@ -77,6 +77,14 @@ fn list_records() -> Vec<Record> {
             screen_log_bytes: 1 << 33,
             camera_log_bytes: 70,
         }),
+        RecordContent::Requests(RequestHistory {
+            duration_ms: 1,
+            requests: vec![UnansweredRequest {
+                grant_nonce: 2,
+                id: lectern_types::CountdownId(3),
+                age_ms: 4,
+            }],
+        }),
         RecordContent::Unknown(200, Bytes::new()),
     ];
     let capture_time = WireTime(90_000);
