@@ -4,7 +4,9 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lectern_types::{ChunkOrigin, GrantId, Layer, LessonInput, LocalTime, LogChunk, LogId, TurnId};
+use lectern_types::{
+    ChunkOrigin, Layer, LessonInput, LocalTime, LogChunk, LogId, RepairStatus, TurnId,
+};
 use lectern_wire::ParseError;
 use lectern_wire::lesson::MAX_LOG_BYTES;
 use lectern_wire::lesson::record::Record;
@@ -12,7 +14,7 @@ use lectern_wire::lesson::repair::{Catalog, RepairBody, Window, get_window_id};
 use serde::Serialize;
 
 use crate::decoder::Decoder;
-use crate::echo::EchoMonitor;
+use crate::duty::Duties;
 use crate::logs::Logs;
 use crate::sender::Sender;
 use crate::turn::contains_range;
@@ -31,6 +33,8 @@ pub struct EngineSettings {
     /// The rows in an equation for each doubling of their age, at least 1. `journal/lesson-code.md`
     /// compares values.
     pub density: u16,
+    /// Whether this station replays the last day in a free slot.
+    pub is_repairer: bool,
 }
 
 impl EngineSettings {
@@ -40,6 +44,7 @@ impl EngineSettings {
             seed,
             unix_ms_at_origin,
             last_layer: Layer::Camera,
+            is_repairer: false,
             density: 8,
         }
     }
@@ -86,7 +91,7 @@ pub struct EngineStatistics {
 pub struct LessonEngine<S> {
     settings: EngineSettings,
     logs: Logs<S>,
-    echo: EchoMonitor,
+    duties: Duties,
     decoder: Decoder,
     sender: Sender,
 }
@@ -97,22 +102,36 @@ impl<S: LessonStorage> LessonEngine<S> {
         Self {
             settings,
             logs: Logs::new(storage),
-            echo: EchoMonitor::default(),
+            duties: Duties::default(),
             decoder: Decoder::default(),
             sender: Sender::new(settings.seed),
         }
     }
 
     /// Adds a turn that an earlier process committed. Call it before any input.
-    pub fn restore_turn(&mut self, turn: TurnState) {
+    pub fn restore_turn(&mut self, mut turn: TurnState) {
+        // The earlier process stated that these bytes followed no request that it could have missed.
+        if !turn.needs_confirmation {
+            turn.logs.iter_mut().for_each(|log| log.withheld.clear());
+        }
         self.logs.restore_turn(turn);
     }
 
-    /// Calls [`Self::handle_chunk`] or [`Self::handle_packet`].
+    /// Handles any input from the protocol.
     pub fn handle_input(&mut self, now: LocalTime, input: &LessonInput) {
         match input {
             LessonInput::Chunk(chunk) => self.handle_chunk(now, chunk),
-            LessonInput::Packet { grant, body } => self.handle_packet(now, *grant, body),
+            LessonInput::Packet { body, .. } => self.handle_packet(now, body),
+            LessonInput::Clearance(clearance) => (self.duties).handle_clearance(
+                self.settings.get_unix_ms(now),
+                &mut self.logs,
+                clearance,
+            ),
+            LessonInput::Command(command) => (self.duties).handle_command(
+                self.settings.get_unix_ms(now),
+                &mut self.logs,
+                *command,
+            ),
         }
     }
 
@@ -150,14 +169,8 @@ impl<S: LessonStorage> LessonEngine<S> {
             (self.sender).count_source_bytes(now, log.layer, is_own, chunk.bytes.len());
             self.store_chunk(chunk);
         }
-        if is_captured {
-            self.echo.handle_capture(now, log, range);
-        } else if is_own {
-            let state = self.logs.get_log(log);
-            let is_last = log.layer == Layer::Base
-                && state.is_some_and(|state| state.is_final && state.length == range.end);
+        if is_own && !is_captured {
             self.logs.publish_range(log, range);
-            self.handle_echo(now, log.turn.grant, is_last);
         }
     }
 
@@ -182,15 +195,8 @@ impl<S: LessonStorage> LessonEngine<S> {
         }
     }
 
-    fn handle_echo(&mut self, now: LocalTime, grant: GrantId, is_last: bool) {
-        for (log, range) in self.echo.handle_echo(now, grant, is_last) {
-            self.logs.publish_range(log, range);
-        }
-    }
-
-    /// Handles the `body` of a repair packet from `grant`, which may be this station's own.
-    pub fn handle_packet(&mut self, now: LocalTime, grant: GrantId, body: &Bytes) {
-        self.handle_echo(now, grant, false);
+    /// Handles the `body` of another station's repair packet.
+    pub fn handle_packet(&mut self, now: LocalTime, body: &Bytes) {
         let unix_ms = self.settings.get_unix_ms(now);
         match RepairBody::parse(body) {
             Ok(RepairBody::Equation(equation)) => {
@@ -233,6 +239,22 @@ impl<S: LessonStorage> LessonEngine<S> {
             if catalog.is_repairer && summary.is_complete {
                 self.logs.set_repairer_bytes(summary.id, summary.log_bytes);
             }
+        }
+        self.duties.handle_catalog(unix_ms, &mut self.logs, catalog);
+    }
+
+    /// Returns this station's part in the repair. Call it about twice a second, from the start on.
+    pub fn update_repair_status(&mut self, now: LocalTime) -> RepairStatus {
+        let unix_ms = self.settings.get_unix_ms(now);
+        (self.duties).get_status(unix_ms, &self.logs, self.settings.is_repairer)
+    }
+
+    /// Returns the turns that this station repairs in a slot that it holds.
+    pub fn get_scope(&self, now: LocalTime, is_presenter: bool) -> RepairScope {
+        match (self.settings.is_repairer, is_presenter) {
+            (true, _) => RepairScope::LastDay,
+            (_, true) => RepairScope::Seminar,
+            _ => (self.duties).get_scope(self.settings.get_unix_ms(now), &self.logs),
         }
     }
 

@@ -6,7 +6,7 @@
 
 mod code;
 mod decoder;
-mod echo;
+mod duty;
 mod engine;
 mod logs;
 mod memory_storage;
@@ -15,6 +15,7 @@ mod storage;
 mod turn;
 mod verifier;
 
+pub use duty::Duty;
 pub use engine::{EngineSettings, EngineStatistics, LessonEngine};
 pub use lectern_wire::lesson::repair::{SYMBOL_BYTES, Symbol};
 pub use logs::{HeldChange, HeldSource};

@@ -286,6 +286,17 @@ impl<S: LessonStorage> Logs<S> {
         self.removal_count += 1;
     }
 
+    /// Makes the nonempty `range` of `log` a gap, and overwrites its bytes.
+    pub fn erase_range(&mut self, log: LogId, range: Range<u64>) {
+        self.discard_range(log, range.clone());
+        let zeros = [0; 1 << 14];
+        for offset in range.clone().step_by(zeros.len()) {
+            let length = (range.end - offset).min(zeros.len() as u64) as usize;
+            let result = self.storage.write_log(log, offset, &zeros[..length]);
+            self.check_result(result);
+        }
+    }
+
     pub fn commit(&mut self) {
         for id in std::mem::take(&mut self.changed_turns) {
             let Some(turn) = self.turns.get_mut(&id) else {

@@ -7,6 +7,8 @@ use lectern_wire::lesson::record::RecordContent;
 use lectern_wire::lesson::repair::TurnSummary;
 use serde::{Deserialize, Serialize};
 
+use crate::Duty;
+
 /// A catalog corrects a turn's time only by more than this. Otherwise two senders would add the
 /// channel's delay to each other's times for ever.
 const CATALOG_TOLERANCE_MS: u64 = 5000;
@@ -70,6 +72,12 @@ pub struct TurnState {
     pub seminar_id: Option<u64>,
     /// Whether this station was the speaker.
     pub is_own: bool,
+    /// Whether the speaker is known to have had the presenter role.
+    pub has_presenter: bool,
+    /// What this station owes for its own turn.
+    pub duty: Duty,
+    /// Whether only the user may clear the withheld bytes of an own turn.
+    pub needs_confirmation: bool,
     /// The time of the first record on this station's clock, to a few seconds.
     pub start_unix_ms: i64,
     /// The time of the last record so far.
@@ -85,6 +93,9 @@ impl TurnState {
             id,
             seminar_id: None,
             is_own: false,
+            has_presenter: false,
+            duty: Duty::None,
+            needs_confirmation: false,
             start_unix_ms: unix_ms,
             end_unix_ms: unix_ms,
             logs: Default::default(),
@@ -110,6 +121,14 @@ impl TurnState {
         match content {
             RecordContent::Status(status) => {
                 self.seminar_id = self.seminar_id.or(status.seminar_id);
+                self.has_presenter |= status.is_presenter;
+                if self.is_own
+                    && status.is_presenter
+                    && !self.logs[0].is_final
+                    && self.duty != Duty::Done
+                {
+                    self.duty = Duty::Lesson;
+                }
             }
             RecordContent::End(end) => {
                 self.set_final_lengths([end_offset, end.screen_log_bytes, end.camera_log_bytes]);

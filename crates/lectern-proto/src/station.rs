@@ -230,6 +230,7 @@ impl Station {
             Command::ConfirmCountdown(id) => self.state.confirm_countdown(now, id)?,
             Command::DeclineCountdown(id) => self.state.decline_countdown(now, id)?,
             Command::SetPlayoutDelay(delay) => self.set_playout_delay(delay)?,
+            Command::Lesson(command) => self.lesson.handle_command(command),
             Command::Chair(command) => self.state.handle_chair_command(now, command)?,
         }
         self.propagate_changes(now);
@@ -471,7 +472,10 @@ impl Station {
                 self.handle_state(now, arrival_time, header, StateBody::parse(body)?)
             }
             PacketKind::File => self.handle_file_packet(body),
-            PacketKind::Lesson => self.lesson.handle_packet(now, header.grant, body),
+            PacketKind::Lesson => {
+                let is_echo = self.uplink.is_own_grant(header.grant);
+                self.lesson.handle_packet(now, header.grant, body, is_echo)
+            }
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
             _ => Ok(()),
         }

@@ -116,6 +116,33 @@ pub struct Clearance {
     pub needs_confirmation: bool,
 }
 
+/// A user's decision about this station's part in the repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LessonCommand {
+    /// Ends the repair that this station owes for its past turns.
+    StopRepair,
+    /// Allows the delivery of what this station captured in an outage of its own.
+    DeliverKept,
+    /// Deletes what this station captured in an outage of its own and has not delivered.
+    DiscardKept,
+}
+
+/// A station's part in the repair, apart from what it sends as a speaker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairStatus {
+    /// Whether the station replays the last day in a free slot.
+    pub is_repairer: bool,
+    /// Whether it takes a free slot for repair while its user is not speaking.
+    pub is_pending: bool,
+    /// The seconds for which it would still repair its own lesson if its user stopped speaking now.
+    pub owed_s: Option<u32>,
+    /// Whether it is in an outage, and keeps what its user has on air for later delivery.
+    pub is_keeping: bool,
+    /// Whether it has kept something that is delivered only if its user confirms.
+    pub needs_confirmation: bool,
+}
+
 /// What the protocol passes to the storage and repair of lessons.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LessonInput {
@@ -123,7 +150,9 @@ pub enum LessonInput {
     Chunk(LogChunk),
     /// The state of an own turn's delivery.
     Clearance(Clearance),
-    /// The body of a repair packet, possibly this station's echo.
+    /// A user's decision.
+    Command(LessonCommand),
+    /// The body of another station's repair packet.
     Packet {
         /// The sender.
         grant: GrantId,

@@ -109,6 +109,7 @@ impl<'a> Benchmark<'a> {
         let start_ms = 1000 * arguments.lesson_age_s - WARM_UP_MS;
         let end_ms = start_ms + WARM_UP_MS + END_SPREAD_MS + timeout_ms;
         let plan = TurnPlan {
+            is_presenter: true,
             times_ms: 0..end_ms,
             seminar_id: 1,
             page_bytes: 40_000,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lectern_lesson::{EngineSettings, EngineStatistics, LessonEngine, RepairScope, TurnState};
-use lectern_types::{GrantId, Layer, Slot};
+use lectern_types::Layer;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 
 use crate::channel::Channel;
@@ -105,10 +105,6 @@ pub fn run_listener(
     take_peak_heap_bytes();
     let mut engine = LessonEngine::new(CheckedStorage::new(lesson), EngineSettings::new(0, 0));
     engine.restore_turn(turn);
-    let grant = GrantId {
-        slot: Slot::ALL[3],
-        nonce: 0,
-    };
     let first_index = sent
         .packets
         .partition_point(|packet| packet.0 < times_ms.start);
@@ -124,7 +120,7 @@ pub fn run_listener(
         }
         while let Some((send_time_ms, body)) = packets.next_if(|packet| packet.0 <= time_ms) {
             if channel.draw_delivery(*send_time_ms) {
-                engine.handle_packet(now, grant, body);
+                engine.handle_packet(now, body);
             }
         }
         if time_ms % COMMIT_INTERVAL_MS < TICK_MS {

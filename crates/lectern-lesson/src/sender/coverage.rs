@@ -17,7 +17,8 @@ const LIVE_ROW_COUNT: u64 = 1536;
 const ARCHIVE_ROW_COUNT: u64 = 512;
 /// A turn of another seminar, or of none, counts as part of a lesson that follows within this time.
 const LESSON_BREAK_MS: i64 = 20 * 60 * 1000;
-const REPLAY_DURATION_MS: i64 = 24 * 3600 * 1000;
+/// A repairer replays the turns that ended within this time.
+pub(crate) const REPLAY_DURATION_MS: i64 = 24 * 3600 * 1000;
 
 /// The turns that a sender repairs, the one that ended last first.
 pub(super) struct Coverage<'a> {

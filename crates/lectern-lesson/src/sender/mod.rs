@@ -13,6 +13,7 @@ use lectern_wire::lesson::repair::Catalog;
 
 pub use self::backlog::RepairBacklog;
 use self::coverage::Coverage;
+pub(crate) use self::coverage::REPLAY_DURATION_MS;
 use self::layer::LayerSender;
 use self::rate::RateMeter;
 use crate::logs::Logs;

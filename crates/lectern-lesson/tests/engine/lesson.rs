@@ -28,6 +28,7 @@ const PAGE_INTERVAL_MS: i64 = 40_000;
 pub struct TurnPlan {
     pub times_ms: Range<i64>,
     pub seminar_id: u64,
+    pub is_presenter: bool,
     /// The mean size of a page, of which one is shown every 40 s.
     pub page_bytes: usize,
     pub screen_kbps: u32,
@@ -150,6 +151,7 @@ fn list_contents(
     if age_ms % STATUS_INTERVAL_MS == 0 {
         let status = Status {
             seminar_id: Some(plan.seminar_id),
+            is_presenter: plan.is_presenter,
             turn_age_ms: age_ms as u32,
             ..Status::default()
         };

@@ -8,7 +8,7 @@ use lectern_lesson::{
     EngineSettings, LessonEngine, LessonStorage, MemoryStorage, RangeSet, RepairScope, Symbol,
     TurnState,
 };
-use lectern_types::{ChunkOrigin, GrantId, Layer, LogChunk, LogId, Slot};
+use lectern_types::{ChunkOrigin, Clearance, Layer, LessonInput, LogChunk, LogId};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, SMALL_BODY_BYTES};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +25,7 @@ pub fn plan_turn(times_s: Range<i64>) -> TurnPlan {
     TurnPlan {
         times_ms: 1000 * times_s.start..1000 * times_s.end,
         seminar_id: 1,
+        is_presenter: false,
         page_bytes: 20_000,
         screen_kbps: 0,
         camera_kbps: 200,
@@ -116,6 +117,8 @@ pub struct Network {
     pub time_ms: i64,
     /// The times in milliseconds when nothing that a speaker captures reaches the channel.
     pub uplink_outages_ms: Vec<Range<i64>>,
+    /// The times in milliseconds whose records only the speaker's user may clear.
+    pub unconfirmed_times_ms: Range<i64>,
     /// The on-air bytes of each body type.
     pub sent_bytes: [usize; 4],
     pub random: ChaCha8Rng,
@@ -129,6 +132,7 @@ impl Network {
             stations: Vec::new(),
             time_ms: 0,
             uplink_outages_ms: Vec::new(),
+            unconfirmed_times_ms: 0..0,
             sent_bytes: [0; 4],
             random: ChaCha8Rng::seed_from_u64(!seed),
         };
@@ -249,6 +253,18 @@ impl Network {
                             ..chunk.clone()
                         },
                     );
+                    let mut ranges: [Range<u64>; 3] = Default::default();
+                    let times_ms = &self.unconfirmed_times_ms;
+                    if !times_ms.contains(&entry.time_ms) {
+                        ranges[entry.log.layer as usize] = entry.range.clone();
+                    }
+                    let clearance = Clearance {
+                        turn: entry.log.turn,
+                        ranges,
+                        is_in_outage: false,
+                        needs_confirmation: !times_ms.is_empty() && times_ms.start <= entry.time_ms,
+                    };
+                    (station.engine).handle_input(now, &LessonInput::Clearance(clearance));
                 }
                 if is_on_air && station.is_receiving(entry.time_ms) {
                     station.engine.handle_chunk(now, &chunk);
@@ -285,15 +301,7 @@ impl Network {
             return;
         };
         let now = convert_time(self.time_ms);
-        let own_turn = self.stations[index]
-            .own_turn_index
-            .map(|index| self.lesson.turns[index]);
-        let other_grant = GrantId {
-            slot: Slot::ALL[3],
-            nonce: index as u64,
-        };
-        let grant = own_turn.map_or(other_grant, |turn| turn.grant);
-        let is_on_air = own_turn.is_none()
+        let is_on_air = self.stations[index].own_turn_index.is_none()
             || !(self.uplink_outages_ms.iter()).any(|times| times.contains(&self.time_ms));
         self.stations[index].credit_bytes += kbps * TICK_MS / 8;
         while self.stations[index].credit_bytes > 0 {
@@ -308,12 +316,13 @@ impl Network {
             );
             sender.credit_bytes -= (body.len() + PACKET_OVERHEAD_BYTES) as i64;
             self.sent_bytes[usize::from(body[0])] += body.len() + PACKET_OVERHEAD_BYTES;
-            for station in &mut self.stations {
+            for (receiver_index, station) in self.stations.iter_mut().enumerate() {
                 if is_on_air
+                    && receiver_index != index
                     && station.is_receiving(self.time_ms)
                     && !self.random.random_bool(LOSS_PROBABILITY)
                 {
-                    station.engine.handle_packet(now, grant, &body);
+                    station.engine.handle_packet(now, &body);
                 }
             }
         }

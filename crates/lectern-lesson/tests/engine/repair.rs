@@ -259,24 +259,10 @@ fn small_disk_keeps_only_the_base_layer() {
 }
 
 #[test]
-fn speaker_repairs_a_fade_of_its_uplink_but_withholds_an_outage() {
-    let mut network = start_lecture(15, &[plan_turn(0..60)], 2);
-    network.uplink_outages_ms = vec![10_000..12_000, 30_000..40_000, 59_500..59_900];
-    network.run_until(90);
-    for entry in &network.lesson.entries {
-        assert!(network.is_held(0, entry));
-        let is_withheld = (30_000..40_000).contains(&entry.time_ms);
-        assert_eq!(network.is_held(1, entry), !is_withheld, "{entry:?}");
-    }
-    network.cut_power(0);
-    network.run_until(120);
-    assert!(!network.is_held(1, &network.lesson.get_entries(35_000..35_001)[0]));
-}
-
-#[test]
 fn speaker_publishes_what_another_sender_shows_to_have_been_on_air() {
     let mut network = start_lecture(16, &[plan_turn(0..60)], 2);
     network.add_outage(0, 20..40);
+    network.unconfirmed_times_ms = 20_000..40_000;
     network.run_until(61);
     let get_withheld_count = |network: &Network| -> usize {
         let turn = network.stations[0]

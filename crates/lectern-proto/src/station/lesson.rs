@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use lectern_media::{LogEntry, MediaSender};
 use lectern_types::{
-    ChunkOrigin, GrantId, Layer, LessonInput, LocalTime, LogChunk, PresenterStatus, RepairDemand,
-    StateView,
+    ChunkOrigin, GrantId, Layer, LessonCommand, LessonInput, LocalTime, LogChunk, PresenterStatus,
+    RepairDemand, StateView,
 };
 use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
 use lectern_wire::lesson::record::{Record, RecordContent};
@@ -61,6 +61,18 @@ impl Lesson {
         self.events.handle_view(now, view);
         if let Some(countdown) = view.chair.own_countdown {
             self.clearance.record_request(now, countdown.id);
+        }
+    }
+
+    /// Passes on a user's decision, which a full queue does not drop.
+    pub fn handle_command(&mut self, command: LessonCommand) {
+        if command != LessonCommand::StopRepair {
+            self.clearance.record_user_decision();
+        }
+        // The queued equations may be of bytes that are no longer to be sent.
+        self.repair_bodies.clear();
+        if let Some(inputs) = &mut self.inputs {
+            inputs.push_back(LessonInput::Command(command));
         }
     }
 
@@ -150,16 +162,19 @@ impl Lesson {
         now: LocalTime,
         grant: GrantId,
         body: &[u8],
+        is_echo: bool,
     ) -> Result<(), ParseError> {
         let mut reader = Reader::new(body);
         if reader.read_u8()? == LITERAL_BODY_TYPE {
             return self.add_literals(now, grant, reader);
         }
         self.repair_time = Some(now);
-        self.push_input(|| LessonInput::Packet {
-            grant,
-            body: Bytes::copy_from_slice(body),
-        });
+        if !is_echo {
+            self.push_input(|| LessonInput::Packet {
+                grant,
+                body: Bytes::copy_from_slice(body),
+            });
+        }
         Ok(())
     }
 }
@@ -228,11 +243,6 @@ impl Station {
         let is_speaker = self.requested_sources.is_some();
         (is_speaker || (self.lesson.is_repair_pending && !self.is_echo_overdue(now)))
             .then_some(body.len())
-    }
-
-    /// Notes that the user has confirmed or discarded the bytes that needed a confirmation.
-    pub fn record_delivery_decision(&mut self) {
-        self.lesson.clearance.record_user_decision();
     }
 
     /// Notes that a packet of this station has come back.

@@ -222,7 +222,7 @@ fn pending_repair_fills_a_slot_of_its_own_and_is_no_speaker() {
         while let Some(input) = network.stations[LECTURER].poll_lesson_input() {
             match input {
                 LessonInput::Packet { body, .. } => received_bytes += body.len(),
-                LessonInput::Clearance(_) => {}
+                LessonInput::Clearance(_) | LessonInput::Command(_) => {}
                 LessonInput::Chunk(chunk) => assert_eq!(chunk.log.turn.grant.slot, Slot::ALL[0]),
             }
         }
