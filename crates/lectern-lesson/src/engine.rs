@@ -19,7 +19,7 @@ use crate::logs::Logs;
 use crate::sender::Sender;
 use crate::turn::contains_range;
 use crate::verifier::verify_live_part;
-use crate::{HeldChange, HeldSource, LessonStorage, RepairBacklog, RepairScope, TurnState};
+use crate::{HeldChange, HeldSource, LessonStorage, RepairScope, TurnState};
 
 /// The parameters of a [`LessonEngine`].
 #[derive(Clone, Copy, Debug)]
@@ -235,10 +235,9 @@ impl<S: LessonStorage> LessonEngine<S> {
         for summary in &catalog.turns {
             self.logs.add_turn(summary.id, unix_ms);
             (self.logs).date_turn(summary.id, unix_ms - 1000 * i64::from(summary.end_age_s));
-            (self.logs).update_turn(summary.id, |turn| turn.apply_summary(unix_ms, summary));
-            if catalog.is_repairer && summary.is_complete {
-                self.logs.set_repairer_bytes(summary.id, summary.log_bytes);
-            }
+            (self.logs).update_turn(summary.id, |turn| {
+                !turn.is_own && turn.apply_summary(unix_ms, summary)
+            });
         }
         self.duties.handle_catalog(unix_ms, &mut self.logs, catalog);
     }
@@ -275,12 +274,6 @@ impl<S: LessonStorage> LessonEngine<S> {
         let body = (self.sender).build_packet(now, &mut self.logs, scope, &self.settings)?;
         self.logs.statistics.sent_packet_count += 1;
         Some(body)
-    }
-
-    /// Returns what this station can repair in `scope`, if anything. It visits every turn, so call it
-    /// about once a second.
-    pub fn get_backlog(&self, now: LocalTime, scope: RepairScope) -> Option<RepairBacklog> {
-        RepairBacklog::measure(&self.logs, scope, self.settings.get_unix_ms(now))
     }
 
     /// Calls [`LessonStorage::commit_turn`] for each turn that has changed. If that fails, what became

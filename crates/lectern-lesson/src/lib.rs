@@ -20,6 +20,6 @@ pub use engine::{EngineSettings, EngineStatistics, LessonEngine};
 pub use lectern_wire::lesson::repair::{SYMBOL_BYTES, Symbol};
 pub use logs::{HeldChange, HeldSource};
 pub use memory_storage::MemoryStorage;
-pub use sender::{RepairBacklog, RepairScope};
+pub use sender::RepairScope;
 pub use storage::LessonStorage;
 pub use turn::{LogState, RangeSet, TurnState};

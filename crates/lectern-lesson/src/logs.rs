@@ -46,8 +46,6 @@ pub(crate) struct Turn {
     known: [RangeSet; 3],
     /// For each layer, the bytes that became held since the last commit.
     uncommitted: [RangeSet; 3],
-    /// For each layer, the length up to which a repairer has announced every byte.
-    repairer_bytes: [u64; 3],
     /// Whether the state's times only say when a packet first named the turn.
     is_undated: bool,
 }
@@ -89,7 +87,6 @@ impl<S: LessonStorage> Logs<S> {
         let turn = Turn {
             known: state.logs.each_ref().map(|log| log.held.clone()),
             uncommitted: Default::default(),
-            repairer_bytes: [0; 3],
             is_undated: false,
             state,
         };
@@ -161,19 +158,6 @@ impl<S: LessonStorage> Logs<S> {
     /// Returns the written bytes of `log`, verified or not.
     pub fn get_known(&self, log: LogId) -> Option<&RangeSet> {
         Some(&self.turns.get(&log.turn)?.known[log.layer as usize])
-    }
-
-    /// Returns the length of each log of the turn `id` that a repairer has in full.
-    pub fn get_repairer_bytes(&self, id: TurnId) -> [u64; 3] {
-        self.turns
-            .get(&id)
-            .map_or([0; 3], |turn| turn.repairer_bytes)
-    }
-
-    pub fn set_repairer_bytes(&mut self, id: TurnId, log_bytes: [u64; 3]) {
-        if let Some(turn) = self.turns.get_mut(&id) {
-            turn.repairer_bytes = log_bytes;
-        }
     }
 
     /// Calls `update`, which returns whether it changed the turn, if the turn `id` exists.

@@ -230,7 +230,6 @@ impl Station {
             Command::ConfirmCountdown(id) => self.state.confirm_countdown(now, id)?,
             Command::DeclineCountdown(id) => self.state.decline_countdown(now, id)?,
             Command::SetPlayoutDelay(delay) => self.set_playout_delay(delay)?,
-            Command::Lesson(command) => self.lesson.handle_command(command),
             Command::Chair(command) => self.state.handle_chair_command(now, command)?,
         }
         self.propagate_changes(now);

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use crate::limits::PLAYOUT_DELAYS_MS;
 use crate::{
-    ChairCommand, CountdownId, FocusArea, LessonCommand, MediaSet, Point, PollId, QuestionId,
-    SceneId, Slot,
+    ChairCommand, CountdownId, FocusArea, MediaSet, Point, PollId, QuestionId, SceneId, Slot,
 };
 
 /// An action of a station's user.
@@ -54,8 +53,6 @@ pub enum Command {
     DeclineCountdown(CountdownId),
     /// Sets the playout delay of this station's output. What it sends keeps the configured delay.
     SetPlayoutDelay(Duration),
-    /// A decision about the lesson's repair.
-    Lesson(LessonCommand),
     /// An action of the presenter.
     Chair(ChairCommand),
 }

@@ -1,6 +1,5 @@
 //! Decides what each repair packet carries.
 
-mod backlog;
 mod coverage;
 mod layer;
 mod rate;
@@ -11,7 +10,6 @@ use std::time::Duration;
 use lectern_types::{Layer, LocalTime};
 use lectern_wire::lesson::repair::Catalog;
 
-pub use self::backlog::RepairBacklog;
 use self::coverage::Coverage;
 pub(crate) use self::coverage::REPLAY_DURATION_MS;
 use self::layer::LayerSender;

@@ -143,3 +143,11 @@ fn bytes_after_a_missed_request_wait_for_the_user_through_a_restart() {
         assert_eq!(bytes == [0; 20], !is_delivered);
     }
 }
+
+#[test]
+fn catalog_of_a_station_that_was_cut_off_does_not_shorten_the_duty() {
+    let mut network = start_lecture(17, &[plan_presentation(10..60)], 2);
+    network.add_outage(1, 20..61);
+    network.stations[1].repair = LISTENER_REPAIR;
+    assert_eq!(network.get_status_at(63).owed_s, Some(1222));
+}

@@ -3,7 +3,7 @@
 use lectern_lesson::{MemoryStorage, RepairScope};
 use lectern_types::Layer;
 
-use crate::lesson::{TurnPlan, convert_time};
+use crate::lesson::TurnPlan;
 use crate::network::{Network, plan_turn};
 
 const PRESENTER: Option<(RepairScope, i64)> = Some((RepairScope::Seminar, 1000));
@@ -275,28 +275,4 @@ fn speaker_publishes_what_another_sender_shows_to_have_been_on_air() {
     network.stations[1].repair = REPAIRER;
     network.run_until(63);
     assert_eq!(get_withheld_count(&network), 0);
-}
-
-#[test]
-fn backlog_shows_when_a_repairer_has_everything() {
-    let mut network = start_lecture(17, &[plan_turn(10..60)], 2);
-    let get_backlog = |network: &Network| {
-        (network.stations[0].engine)
-            .get_backlog(convert_time(network.time_ms), RepairScope::Seminar)
-    };
-    assert_eq!(get_backlog(&network), None);
-    network.add_outage(1, 20..61);
-    network.stations[1].repair = REPAIRER;
-    network.run_until(63);
-    let backlog = get_backlog(&network).unwrap();
-    let lesson_bytes: usize = network.lesson.logs.values().map(|log| log.len()).sum();
-    assert_eq!(backlog.covered_bytes, lesson_bytes as u64);
-    assert_eq!(
-        [backlog.lesson_duration, backlog.idle_duration].map(|time| time.as_secs()),
-        [50, 3]
-    );
-    assert!(!backlog.is_held_by_repairer);
-    network.wait_until_repaired(1, &Layer::ALL, 60.0);
-    network.run_until(network.time_ms / 1000 + 3);
-    assert!(get_backlog(&network).unwrap().is_held_by_repairer);
 }

@@ -64,18 +64,6 @@ impl Lesson {
         }
     }
 
-    /// Passes on a user's decision, which a full queue does not drop.
-    pub fn handle_command(&mut self, command: LessonCommand) {
-        if command != LessonCommand::StopRepair {
-            self.clearance.record_user_decision();
-        }
-        // The queued equations may be of bytes that are no longer to be sent.
-        self.repair_bodies.clear();
-        if let Some(inputs) = &mut self.inputs {
-            inputs.push_back(LessonInput::Command(command));
-        }
-    }
-
     fn push_input(&mut self, build_input: impl FnOnce() -> LessonInput) {
         if let Some(inputs) = &mut self.inputs
             && inputs.len() < MAX_INPUT_COUNT
@@ -243,6 +231,18 @@ impl Station {
         let is_speaker = self.requested_sources.is_some();
         (is_speaker || (self.lesson.is_repair_pending && !self.is_echo_overdue(now)))
             .then_some(body.len())
+    }
+
+    /// Passes on a user's decision, which a full queue does not drop.
+    pub fn handle_lesson_command(&mut self, command: LessonCommand) {
+        if command != LessonCommand::StopRepair {
+            self.lesson.clearance.record_user_decision();
+        }
+        // The queued equations may be of bytes that are no longer to be sent.
+        self.lesson.repair_bodies.clear();
+        if let Some(inputs) = &mut self.lesson.inputs {
+            inputs.push_back(LessonInput::Command(command));
+        }
     }
 
     /// Notes that a packet of this station has come back.

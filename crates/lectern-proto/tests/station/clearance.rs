@@ -110,7 +110,7 @@ fn guests_outage_is_cleared_unless_it_missed_a_request() {
         let withheld_count = delivery.withheld.len();
         network.speak(GUEST, 10, &mut delivery);
         assert!(delivery.withheld.len().abs_diff(withheld_count) < 120);
-        network.run_command(GUEST, Command::Lesson(LessonCommand::DeliverKept));
+        network.stations[GUEST].handle_lesson_command(LessonCommand::DeliverKept);
         network.speak(GUEST, 1, &mut delivery);
         assert!(!delivery.get_state()[2]);
     }
