@@ -311,6 +311,7 @@ pub fn name_holder(
 /// Turns the packet of `grant` at `time_s` into an announcement of `phase`.
 pub fn add_announcement(records: &mut Records, grant: GrantId, time_s: f64, phase: HolderPhase) {
     let description = GrantDescription {
+        seminar_id: None,
         verified_age: Default::default(),
         channel_delay: Default::default(),
         presenter_version: 0,

@@ -610,7 +610,7 @@ pub(crate) mod tests {
         assert_eq!(group_files(files.into())[0].outages, [expected]);
     }
 
-    fn build_named_file(start_s: u64, title: &str, ids: &[u32]) -> SeminarFile {
+    fn build_named_file(start_s: u64, title: &str, ids: &[u64]) -> SeminarFile {
         let mut file = build_file(start_s, 100, title, false);
         file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
         file

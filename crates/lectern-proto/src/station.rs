@@ -295,6 +295,8 @@ impl Station {
     pub fn poll_transmit(&mut self, now: LocalTime) -> Option<Transmit> {
         self.floor
             .set_max_announcement_rate(self.state.get_announcement_rate_bps());
+        self.floor
+            .set_seminar_id(self.state.get_announced_seminar_id());
         let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
         self.update_own_turn(now);

@@ -109,11 +109,7 @@ impl EventLog {
         let seminar = &state.seminar;
         let seminar_ids = (seminar.id.into_iter()).chain(seminar.merged_ids.into_iter().flatten());
         for change in [
-            Change::Seminar(
-                seminar_ids
-                    .filter(|_| !seminar.is_over && !seminar.is_id_assumed)
-                    .collect(),
-            ),
+            Change::Seminar(seminar_ids.filter(|_| !seminar.is_over).collect()),
             Change::Speaker(speaker),
             Change::Pointer(pointer),
             Change::Focus(focus),

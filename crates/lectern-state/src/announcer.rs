@@ -17,7 +17,7 @@ const FAST_SUMMARY_INTERVAL: Duration = Duration::from_millis(33);
 const FAST_SUMMARY_COUNT: u8 = 3;
 
 /// The size of a summary's body with a pointer and no other field.
-const POINTER_SUMMARY_BYTES: usize = 10;
+const POINTER_SUMMARY_BYTES: usize = 18;
 
 /// The state that this station announces whenever it holds a slot.
 #[derive(Debug)]
@@ -84,7 +84,8 @@ impl Announcer {
             self.carousel.record_packet(now, body.len());
             return Some(body);
         }
-        self.carousel.poll_body(now)
+        self.carousel
+            .poll_body(now, self.announcement.summary.seminar_id)
     }
 
     /// The pointer slows down if the items need its rate to meet their deadline.

@@ -22,7 +22,7 @@ const MIN_TABLE_RATE_BPS: u64 = 7_000;
 const MIN_SATURATED_TABLE_RATE_BPS: u64 = 4_000;
 const TABLES_PER_SECOND: u64 = 5;
 /// The size of a presenter's announcement without its name and its table, headers included.
-const BASE_ANNOUNCEMENT_BYTES: u64 = 89;
+const BASE_ANNOUNCEMENT_BYTES: u64 = 93;
 /// The lowest rate to which arbitration slows its announcements.
 const MIN_ANNOUNCEMENTS_PER_SECOND: u64 = 29;
 /// What announcements leave of a small slot's share, for state, its burst, tables and releases.

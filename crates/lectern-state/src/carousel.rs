@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, SeminarId};
 use lectern_wire::state::{Item, ItemKind};
 
 use crate::budget::{Budget, get_send_duration};
@@ -253,7 +253,11 @@ impl Carousel {
 
     /// Returns the reserved symbol that is most overdue, or else a symbol of the first transfer
     /// that is nearest to its end, or else a background symbol.
-    pub(crate) fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+    pub(crate) fn poll_body(
+        &mut self,
+        now: LocalTime,
+        seminar_id: Option<SeminarId>,
+    ) -> Option<Vec<u8>> {
         if self.poll_timeout()? > now {
             return None;
         }
@@ -278,7 +282,7 @@ impl Carousel {
             if entry.get_due_time() <= now {
                 entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
             }
-            entry.encoder.encode_next_symbol()
+            entry.encoder.encode_next_symbol(seminar_id)
         });
         (self.entries.iter_mut()).for_each(|entry| entry.apply_deferred_item(now));
         self.record_packet(now, body.len());
@@ -295,12 +299,13 @@ impl Carousel {
 
     /// Sets the cycle of each item from the current sizes.
     fn reserve_rates(&mut self) {
-        let (mut rectangle_bytes, mut cold_bytes, mut text_bytes) = (0, 0, 0);
+        let (mut rectangle_bytes, mut cold_bytes, mut background_bytes) = (0, 0, 0);
+        let mut text_bytes = 0;
         for entry in &self.entries {
             match entry.get_class() {
                 Class::Rectangles => rectangle_bytes += entry.get_cycle_bytes(),
                 Class::Cold => cold_bytes += entry.get_cycle_bytes(),
-                Class::Background => {}
+                Class::Background => background_bytes += entry.get_cycle_bytes(),
             }
             text_bytes += count_text_bytes(entry.encoder.item());
         }
@@ -332,7 +337,9 @@ impl Carousel {
                 ));
             self.reserved_rate_bps =
                 background_rate_bps + rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
-            if cold_cycle <= deadline {
+            if cold_cycle <= deadline
+                && get_rate_bps(background_bytes, BACKGROUND_DEADLINE) <= shared_rate_bps
+            {
                 break;
             }
         }

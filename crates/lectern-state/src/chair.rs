@@ -17,8 +17,6 @@ pub(crate) type Countdowns = [Option<(GrantId, Countdown)>; SLOT_COUNT];
 #[derive(Debug, Default)]
 pub(crate) struct Chair {
     pub directives: Directives,
-    /// The number of seminars that this station has ended, wrapping.
-    pub end_count: u8,
     /// Whether the user has set or cancelled the reservation since the start, so that no disk overrides it.
     pub is_reservation_entered: bool,
     next_id: u32,

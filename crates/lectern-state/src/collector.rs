@@ -1,7 +1,7 @@
 //! Reassembles the state that one holder announces.
 
 use lectern_fec::BlockDecoder;
-use lectern_types::{GrantId, SeminarId};
+use lectern_types::GrantId;
 use lectern_wire::ParseError;
 use lectern_wire::state::{
     CompactionHint, Item, ItemKind, ItemSymbol, PollOrder, StateBody, Summary,
@@ -179,9 +179,9 @@ impl Collector {
             .summary
             .replace((sequence, summary))
             .map(|(_, old)| old);
-        match old_summary.map(|old| get_seminar_id(&old)) {
+        match old_summary.map(|old| old.seminar_id) {
             None => self.first_poll_id_bits = get_poll_order(&summary).map(|order| order.id_bits),
-            Some(Some(old_id)) if Some(old_id) != get_seminar_id(&summary) => {
+            Some(Some(old_id)) if Some(old_id) != summary.seminar_id => {
                 self.discard_seminar_items(sequence)
             }
             Some(_) => {}
@@ -226,14 +226,6 @@ impl Collector {
             has_heard_opening,
         }
     }
-}
-
-/// A presenter of release 0.4.0 names no seminar, but counts those that it has ended.
-fn get_seminar_id(summary: &Summary) -> Option<SeminarId> {
-    let directives = &summary.directives;
-    (directives.seminar.map(|tag| tag.id)).or(directives
-        .order
-        .map(|order| SeminarId(order.end_count.into())))
 }
 
 fn get_poll_order(summary: &Summary) -> Option<PollOrder> {

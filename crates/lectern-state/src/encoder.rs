@@ -1,6 +1,7 @@
 //! Turns the successive values of one item into versions, updates and symbols.
 
 use lectern_fec::{encode_block_symbol, get_source_symbol_count};
+use lectern_types::SeminarId;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::state::{
     CompactionHint, Item, ItemKind, ItemSymbol, MAX_ITEM_BYTES, SYMBOL_HEADER_BYTES, StateBody,
@@ -177,7 +178,7 @@ impl ItemEncoder {
         Some(StateBody::CompactionHint(hint).to_bytes())
     }
 
-    pub(crate) fn encode_next_symbol(&mut self) -> Vec<u8> {
+    pub(crate) fn encode_next_symbol(&mut self, seminar_id: Option<SeminarId>) -> Vec<u8> {
         self.sent_packet_count += 1;
         let source_count = self.get_source_count() as u32;
         let number;
@@ -189,6 +190,7 @@ impl ItemEncoder {
             self.next_repair_number = number.wrapping_add(1);
         }
         let body = StateBody::Symbol(ItemSymbol {
+            seminar_id,
             kind: self.item.kind(),
             version: self.version,
             item_bytes: self.bytes.len(),

@@ -23,10 +23,6 @@ pub(crate) struct Identity {
     /// Its earlier IDs, oldest first.
     pub merged_ids: Vec<SeminarId>,
     pub ended_id: Option<SeminarId>,
-    /// The ID that this station assumed for the last presenter that it heard, if that named none.
-    pub assumed_id: Option<SeminarId>,
-    /// Whether the ID of `current` is derived from the grant of the last presenter, and its rank from the own wall clock.
-    pub is_rank_assumed: bool,
     /// What `current` was, if it had ended before the 15 minutes ran out. Another station's timer may be later.
     pub timed_out_seminar: Option<Predecessor>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
@@ -37,7 +33,7 @@ pub(crate) struct Identity {
     pub continued_rank: Option<u32>,
     /// The last seminar that this process started.
     pub started_id: Option<SeminarId>,
-    pub next_id: u32,
+    pub next_id: u64,
 }
 
 impl Identity {
@@ -81,12 +77,6 @@ impl Identity {
         rank < own.rank || self.ended_id == Some(id) && !is_continued
     }
 
-    /// Returns whether `id` is derived from the last presenter's grant, so that whoever names it has heard that grant.
-    /// One grant can span two seminars with one such ID, so an earlier end of it still needs the ranks.
-    pub(crate) fn is_derived_id(&self, id: SeminarId) -> bool {
-        self.is_rank_assumed && self.get_id() == Some(id)
-    }
-
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
     pub(crate) fn find_succession(&self, lineage: SeminarLineage) -> Succession {
         // The rank is the presenter's wall clock, which is a second opinion. The previous rank is a third.
@@ -102,9 +92,6 @@ impl Identity {
             return Succession::Continued;
         };
         let is_continued = match self.includes_id(predecessor.id) {
-            true if !predecessor.is_ended && self.is_derived_id(predecessor.id) => {
-                !self.has_idle_gap
-            }
             _ if self.is_later_than(predecessor.id, predecessor.rank) => true,
             true => !predecessor.is_ended && !self.has_idle_gap,
             false => predecessor.rank == own.rank || predecessor.is_timed_out,
@@ -124,7 +111,7 @@ impl Identity {
         if let Some((_, lineage)) = &mut self.current {
             lineage.rank = rank.saturating_add(1).max(unix_time_s);
         }
-        (self.continued_rank, self.is_rank_assumed) = (None, false);
+        self.continued_rank = None;
     }
 
     /// Raises the rank above `rank`.
@@ -141,7 +128,7 @@ impl Identity {
 
     /// Returns a new seminar that follows the newest one, which a user or a timer has ended.
     pub(crate) fn build_successor(&mut self, is_ended: bool) -> (SeminarTag, SeminarLineage) {
-        self.next_id = self.next_id.wrapping_add(1);
+        self.next_id = self.next_id.wrapping_add(1).max(1);
         let tag = SeminarTag {
             id: SeminarId(self.next_id),
             continued_id: None,

@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 
 use lectern_types::Question;
-use lectern_wire::state::{AnswerList, Item, ItemKind, PollSubmission, QuestionList, SeminarTag};
+use lectern_wire::state::{Item, ItemKind, QuestionList, SeminarTag};
 use lectern_wire::{ParseError, Reader};
 
 /// The bytes of questions, of withdrawn IDs or of answers in one body.
@@ -60,15 +60,6 @@ pub(crate) fn split_submission(item: Item) -> Vec<Item> {
             split_questions(list.questions.iter())
                 .chain(dismissals)
                 .collect()
-        }
-        Item::PollSubmission(Some(mut submission)) => {
-            let poll = submission.poll.take().map(|poll| PollSubmission {
-                counted_answers: AnswerList::new(poll.id),
-                poll: Some(poll),
-                answer: None,
-            });
-            let parts = poll.into_iter().chain([submission]);
-            parts.map(|part| Item::PollSubmission(Some(part))).collect()
         }
         _ if item.is_empty() => Vec::new(),
         _ => vec![item],

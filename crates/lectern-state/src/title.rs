@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use lectern_types::SeminarId;
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_types::{GrantId, SeminarId};
 use lectern_wire::state::{EndedTitle, Item, ItemKind, TitleOffer, TitleOrder};
 
 use crate::collector::Announcement;
@@ -28,8 +28,6 @@ pub(crate) struct Title {
     pub ended_title: Option<EndedTitle>,
     /// Whether this station had seen `text` replaced, and adopted it only because it had no title.
     is_outdated: bool,
-    /// The presenter of release 0.4.0 that last announced a title.
-    titled_grant: Option<GrantId>,
     /// Whether this station changed the title and has presented ever since.
     pub is_new: bool,
     /// The first line of the own description, once it has been applied in this role and seminar.
@@ -145,12 +143,7 @@ impl Title {
 
     /// Adopts the title of another station that presents, unless the own one is newer. Only a station
     /// that `may_offer` keeps a rank above the presenter's, because no presenter would correct any other.
-    pub(crate) fn follow_presenter(
-        &mut self,
-        (grant, announcement): (GrantId, &Announcement),
-        unix_time_s: u32,
-        may_offer: bool,
-    ) {
+    pub(crate) fn follow_presenter(&mut self, announcement: &Announcement, may_offer: bool) {
         self.stale_checksum = None;
         let Some(title) = find_title(announcement) else {
             return;
@@ -163,17 +156,12 @@ impl Title {
             self.clear_text();
         }
         self.delete_ended_title(&title, announcement, may_offer);
-        // Release 0.4.0 marks no deletion, but a presenter forgets no title under one grant.
-        let has_announced_title = self.titled_grant == Some(grant);
-        if directives.lineage.is_none() && !title.is_empty() {
-            self.titled_grant = Some(grant);
-        }
         if title != self.text {
             let checksum = TitleOffer::compute_checksum(&title);
             // A presenter that never heard its predecessor may give its own title a low rank.
             let is_inherited =
                 announcement.summary.has_item[ItemKind::Title as usize] || title.is_empty();
-            let is_stale = order.map_or(title.is_empty() && !has_announced_title, |order| {
+            let is_stale = order.map_or(title.is_empty(), |order| {
                 order.rank < self.rank && is_inherited
                     || order.rank <= self.rank && self.replaced_checksums.contains(&checksum)
             });
@@ -189,8 +177,7 @@ impl Title {
                 && is_inherited
                 && !directives.is_title_new
                 && self.replaced_checksums.contains(&checksum);
-            // A presenter of release 0.4.0 announces no rank.
-            self.replace_text(title, order.map_or(unix_time_s, |order| order.rank));
+            self.replace_text(title, order.map_or(0, |order| order.rank));
             self.is_outdated = is_outdated;
         }
         if let Some(order) = order {
@@ -249,9 +236,6 @@ impl Title {
 fn find_title(announcement: &Announcement) -> Option<Arc<str>> {
     let directives = &announcement.summary.directives;
     let title = find_title_item(announcement);
-    if directives.lineage.is_none() {
-        return title;
-    }
     let expected_bits = directives
         .title_order
         .map_or(0, |order| order.checksum_bits);

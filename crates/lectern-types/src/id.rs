@@ -67,3 +67,21 @@ impl fmt::Display for GrantId {
 /// An RTP synchronization source. It has a meaning only inside its grant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SourceId(pub u32);
+
+/// The identifier by which a station is counted once. It outlasts the station's processes.
+///
+/// It has 48 bits. Values below [`Self::MIN_RANDOM`] are reserved for indices into a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StationId(pub u64);
+
+impl StationId {
+    /// The length of the on-air form.
+    pub const BYTE_COUNT: usize = 6;
+    /// The lowest ID that [`Self::from_random_bits`] returns.
+    pub const MIN_RANDOM: Self = Self(1 << 47);
+
+    /// Returns the ID that random `bits`, or the bits of a hash, select.
+    pub fn from_random_bits(bits: u64) -> Self {
+        Self(bits >> 16 | Self::MIN_RANDOM.0)
+    }
+}

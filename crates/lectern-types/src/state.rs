@@ -139,9 +139,9 @@ pub struct HolderState {
     pub description: Arc<str>,
 }
 
-/// The random identifier of a seminar.
+/// The random identifier of a seminar. It is never 0, which stands for no seminar on air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SeminarId(pub u32);
+pub struct SeminarId(pub u64);
 
 /// The most earlier IDs under which a station remembers one seminar.
 pub const MAX_MERGED_ID_COUNT: usize = 8;
@@ -165,9 +165,6 @@ pub struct SeminarStatus {
     /// The newest seminar that a user is known to have ended. Any other end is a timer's guess,
     /// after which the seminar may turn out to have continued.
     pub ended_id: Option<SeminarId>,
-    /// Whether the presenter runs release 0.4.0 and names no seminar, so that another process may have another `id`.
-    #[serde(default)]
-    pub is_id_assumed: bool,
 }
 
 impl SeminarStatus {

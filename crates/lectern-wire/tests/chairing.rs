@@ -55,7 +55,6 @@ fn every_accepted_item_has_exactly_one_encoding() {
         Item::Poll(Some(poll.clone())),
         Item::Answers(Some(answers.clone())),
         Item::PollSubmission(Some(PollSubmission {
-            poll: Some(poll),
             answer: answers.answers().first().cloned(),
             counted_answers: answers,
         })),
@@ -100,9 +99,9 @@ fn update_adds_only_the_new_answers() {
 fn summary_with_every_field_survives_a_round_trip() {
     let (id, action) = (CountdownId(7), SpeakerAction::Release);
     let body = StateBody::Summary(Summary {
+        seminar_id: Some(SeminarId(4)),
         directives: Directives {
             order: Some(SeminarOrder {
-                end_count: 15,
                 poll: Some(PollOrder {
                     id_bits: 7,
                     rank: u32::MAX,

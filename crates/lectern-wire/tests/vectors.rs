@@ -9,6 +9,7 @@ use lectern_wire::state::{Directives, ItemKind, ItemSymbol, SpeakerReport, State
 use lectern_wire::*;
 
 const SUMMARY: Summary = Summary {
+    seminar_id: Some(SeminarId(5)),
     sources: MediaSet::ALL,
     is_presenter: true,
     is_presenter_requested: false,
@@ -197,6 +198,7 @@ fn repair_header_matches_its_vector() {
 #[test]
 fn state_bodies_match_their_vectors() {
     let symbol = ItemSymbol {
+        seminar_id: Some(SeminarId(5)),
         kind: ItemKind::Description,
         version: 1,
         item_bytes: 6,
@@ -215,7 +217,7 @@ fn state_bodies_match_their_vectors() {
 
 #[test]
 fn summary_skips_unknown_items_fields_and_value_bytes() {
-    let mut body = vec![0, 0x67, 0x60, 0x04];
+    let mut body = vec![0, 0, 0, 0, 0, 0, 0, 0, 5, 0x67, 0x60, 0x04];
     write_field(&mut body, 250, |value| value.extend([0; 100]));
     write_field(&mut body, 0, |value| {
         value.extend([0, 0x1f, 0xff, 0, 2, 77])

@@ -168,7 +168,7 @@ fn restart_continues_to_record_only_a_speaker_who_went_on_air_after_the_end() {
 ///
 /// The predecessor learned of the end of the seminar `previous_id` before the guest began, and recorded it if
 /// `has_previous_file`. The process learns of the end of seminar 7.
-fn is_guest_recorded_after_restart(previous_id: Option<u32>, has_previous_file: bool) -> bool {
+fn is_guest_recorded_after_restart(previous_id: Option<u64>, has_previous_file: bool) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let end_seminar = |script: &mut Script, time_ms, id| {
         report_end(script, time_ms, true, true);
@@ -234,7 +234,7 @@ fn seminars_of_two_processes_stay_apart_even_if_the_clock_is_behind() {
         let mut script = Script::default();
         add_speech(&mut script, slot_index, 0, 20);
         script.change_views(0, |_, state| {
-            state.seminar.id = Some(SeminarId(slot_index as u32))
+            state.seminar.id = Some(SeminarId(slot_index as u64))
         });
         script.record_to(directory.path());
     }
@@ -263,19 +263,4 @@ fn seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end() {
         add_speech(&mut script, 1, 15_000, 3);
         assert_eq!(record_seminars(script).len(), expected_count);
     }
-}
-
-#[test]
-fn ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar() {
-    let directory = tempfile::tempdir().unwrap();
-    for id in [7, 8] {
-        let mut script = Script::default();
-        add_speech(&mut script, 0, 0, 3);
-        script.change_views(0, |_, state| {
-            (state.seminar.id, state.seminar.is_id_assumed) = (Some(SeminarId(id)), true)
-        });
-        script.record_to(directory.path());
-    }
-    let listing = Catalog::new(directory.path()).list_seminars().unwrap();
-    assert_eq!(listing.seminars.len(), 1, "{listing:?}");
 }

@@ -91,7 +91,7 @@ impl EventWriter {
         let overlay = view.unechoed_overlay.clone();
         (self.current.pointer, self.current.focus) =
             overlay.unwrap_or_else(|| (view.pointer, view.focus.clone()));
-        self.current.status.seminar_id = view.seminar.id.map(|id| id.0.into());
+        self.current.status.seminar_id = view.seminar.id.map(|id| id.0);
         self.current.status.is_seminar_ended = view.seminar.is_over;
         self.seminar_title = view.title.clone();
         self.own_description = view.own_description.clone();

@@ -110,8 +110,7 @@ pub(crate) fn was_recorded_after_end(
         (list_recent_files(directory).filter_map(|(_, path)| read_summary(&path).ok()))
             .any(|summary| summary.seminar_ids.iter().any(|id| ids.contains(id)))
     };
-    summaries.find_map(find_answer).unwrap_or(false)
-        && (seminar.id.filter(|_| !seminar.is_id_assumed)).is_none_or(has_file)
+    summaries.find_map(find_answer).unwrap_or(false) && seminar.id.is_none_or(has_file)
 }
 
 /// Returns the end of the newest recording of the seminar `id`, if it starts over [`MAX_OVERLAP`] after `time`.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 use lectern_types::{
-    CommandError, FloorPolicy, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot,
+    CommandError, FloorPolicy, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus,
+    SeminarId, Slot,
 };
 use lectern_wire::control::{Announcement, Control, GrantDescription};
 use lectern_wire::{Header, PacketKind};
@@ -36,6 +37,7 @@ enum SlotRole {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Floor {
     name: Arc<str>,
+    seminar_id: Option<SeminarId>,
     max_announcement_rate_bps: u32,
     needs_full_rate: bool,
     random: Random,
@@ -67,6 +69,7 @@ impl Floor {
         );
         Self {
             name,
+            seminar_id: None,
             max_announcement_rate_bps: u32::MAX,
             needs_full_rate: true,
             random: Random::new(seed),
@@ -87,6 +90,11 @@ impl Floor {
     /// Limits the rate of announcements without their tables, for a small slot.
     pub fn set_max_announcement_rate(&mut self, rate_bps: u32) {
         self.max_announcement_rate_bps = rate_bps;
+    }
+
+    /// Sets the seminar that this station's grant descriptions name.
+    pub fn set_seminar_id(&mut self, id: Option<SeminarId>) {
+        self.seminar_id = id;
     }
 
     /// Tells whether the station sends video or a file, which the reduced-rate stream lacks.
@@ -356,6 +364,7 @@ impl Floor {
             presenter_version: self.presenter.version,
             presenter_state: self.presenter.get_state(now),
             name: &self.name,
+            seminar_id: self.seminar_id,
         }
     }
 

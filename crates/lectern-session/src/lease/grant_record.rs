@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{GrantId, Holder, LocalTime};
+use lectern_types::{GrantId, Holder, LocalTime, SeminarId};
 use lectern_wire::control::{GrantDescription, PresenterState, RelayedGrant};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ use crate::timing::{GRANT_TIMEOUT, LONG_WAIT};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GrantRecord {
     pub holder: Holder,
+    pub seminar_id: Option<SeminarId>,
     pub channel_delay: Duration,
     /// Of two grants in one slot, the one with the later time is valid.
     pub verified_time: LocalTime,
@@ -24,8 +25,7 @@ pub struct GrantRecord {
     pub presenter_verified_time: Option<LocalTime>,
     /// No announcement of `presenter_version` was broadcast before this time.
     pub earliest_version_time: Option<LocalTime>,
-    /// The same, by the request age of the last announcement. Release 0.4.0 sends and stores none.
-    #[serde(skip)]
+    /// The same, by the request age of the last announcement.
     pub request_start_time: Option<LocalTime>,
     /// When the last packet arrived, here or at a relaying holder.
     pub last_packet_time: LocalTime,
@@ -56,6 +56,7 @@ impl GrantRecord {
                 grant,
                 name: Arc::from(description.name),
             },
+            seminar_id: None,
             channel_delay: Duration::ZERO,
             verified_time: send_time,
             presenter_version: 0,
@@ -77,6 +78,7 @@ impl GrantRecord {
     }
 
     pub fn set_description(&mut self, description: &GrantDescription<'_>, send_time: LocalTime) {
+        self.seminar_id = description.seminar_id;
         self.channel_delay = description.channel_delay;
         self.verified_time = send_time - description.verified_age;
         self.presenter_version = description.presenter_version;
@@ -129,6 +131,7 @@ impl GrantRecord {
                 presenter_version: self.presenter_version,
                 presenter_state: presenting_state.unwrap_or(self.presenter_state),
                 name: &self.holder.name,
+                seminar_id: self.seminar_id,
             },
         }
     }

@@ -245,6 +245,7 @@ fn each_continuous_requester_gets_3_turns_when_the_mean_is_4() {
 
 fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
     let description = GrantDescription {
+        seminar_id: None,
         verified_age: Duration::ZERO,
         channel_delay: Duration::from_millis(270),
         presenter_version: 0,

@@ -33,8 +33,6 @@ pub(crate) struct Polls {
     /// The wall clock in seconds since the Unix epoch, which is the least rank of a new poll.
     pub unix_time_s: u32,
     has_heard_presenter: bool,
-    /// Whether the presenter knows ranks, unlike release 0.3.0.
-    is_presenter_ranking: bool,
     /// The poll that the presenter announces.
     announced_id: Option<PollId>,
     current: Option<CurrentPoll>,
@@ -53,7 +51,6 @@ impl Polls {
             next_id: PollId(seed),
             unix_time_s: 0,
             has_heard_presenter: false,
-            is_presenter_ranking: true,
             announced_id: None,
             current: None,
             earlier_polls: Arc::default(),

@@ -8,7 +8,7 @@ use lectern_wire::state::{
 };
 
 use super::Polls;
-use super::current::{CurrentPoll, build_stored_poll};
+use super::current::build_stored_poll;
 use super::records::build_record;
 use crate::collector::Announcement;
 use crate::submission::{MAX_LIST_BYTES, take_bytes};
@@ -28,14 +28,12 @@ impl Polls {
         let order = seminar_order.and_then(|order| order.poll);
         let announced_id = announced_poll.map(|poll| poll.id);
         // A summary and the poll that it describes arrive in either order.
-        if seminar_order.is_some()
-            && order.map(|order| order.id_bits) != announced_id.map(PollOrder::get_id_bits)
-        {
+        if order.map(|order| order.id_bits) != announced_id.map(PollOrder::get_id_bits) {
             return;
         }
-        (self.is_presenter_ranking, self.announced_id) = (seminar_order.is_some(), announced_id);
+        self.announced_id = announced_id;
         let is_joined_late = !std::mem::replace(&mut self.has_heard_presenter, true);
-        if let Some(poll) = announced_poll {
+        if let Some((poll, order)) = announced_poll.zip(order) {
             self.follow_poll(poll, order, is_joined_late);
         }
         let Some(current) = &mut self.current else {
@@ -46,7 +44,6 @@ impl Polls {
         current.is_announced =
             has_phase && order.is_none_or(|order| order.rank == current.stored.rank);
         current.is_orphan = !has_phase
-            && seminar_order.is_some()
             && (phase != PollPhase::Removed
                 || announced_poll.is_some_and(|poll| poll.phase != PollPhase::Removed));
         current.has_heard_opening |= announcement.has_heard_opening && announced_id == Some(id);
@@ -59,23 +56,19 @@ impl Polls {
             _ => current.set_listed_answers(AnswerList::new(id)),
         }
         let checksum = order.and_then(|order| order.answer_checksum);
-        current.is_listing_stale = announcement.summary.directives.lineage.is_some()
-            && phase != PollPhase::Open
+        current.is_listing_stale = phase != PollPhase::Open
             && has_phase
             && (checksum.is_none() || checksum != current.compute_listed_checksum());
     }
 
-    /// Adopts the presenter's `poll` unless the own one is newer. A presenter of 0.3.0 has no `order`.
-    fn follow_poll(&mut self, poll: &Arc<Poll>, order: Option<PollOrder>, is_joined_late: bool) {
-        let announced_rank = order.map(|order| order.rank);
-        let is_newer = match (&mut self.current, order) {
-            (None, _) => true,
-            (Some(current), _) if current.id() == poll.id => {
-                let rank = announced_rank.unwrap_or(0);
-                return current.merge_poll(build_stored_poll(poll.clone(), rank));
+    /// Adopts the presenter's `poll` unless the own one is newer.
+    fn follow_poll(&mut self, poll: &Arc<Poll>, order: PollOrder, is_joined_late: bool) {
+        let is_newer = match &mut self.current {
+            None => true,
+            Some(current) if current.id() == poll.id => {
+                return current.merge_poll(build_stored_poll(poll.clone(), order.rank));
             }
-            (Some(current), None) => current.stored.poll.previous_id != Some(poll.id),
-            (Some(current), Some(order)) => {
+            Some(current) => {
                 let is_replaced = current.stored.poll.previous_id == Some(poll.id)
                     || (self.earlier_polls.iter()).any(|earlier| earlier.poll.id == poll.id);
                 current.is_older_than(poll.id, order.rank)
@@ -87,10 +80,8 @@ impl Polls {
             return;
         }
         // A poll that is known to be new also follows those of earlier seminars.
-        let is_new =
-            order.is_some_and(|order| order.is_opened_by_presenter) && !self.is_superseded(poll.id);
-        let rank = (announced_rank.unwrap_or(self.unix_time_s))
-            .max(u32::from(is_new) * self.get_rank_after_others(poll.id));
+        let is_new = order.is_opened_by_presenter && !self.is_superseded(poll.id);
+        let rank = (order.rank).max(u32::from(is_new) * self.get_rank_after_others(poll.id));
         self.adopt_received_poll(
             poll.clone(),
             rank.max(self.get_successor_rank()),
@@ -140,7 +131,7 @@ impl Polls {
     /// Returns the current poll if the presenter lacks it, its phase or its rank.
     pub(crate) fn get_offer(&self) -> Option<PollOffer> {
         Some(PollOffer {
-            poll: (self.get_unannounced_poll()).filter(|_| self.is_presenter_ranking)?,
+            poll: self.get_unannounced_poll()?,
             rank: self.current.as_ref()?.stored.rank,
             replaced_id: self.announced_id,
         })
@@ -150,11 +141,10 @@ impl Polls {
     pub(crate) fn iter_submissions(&self) -> impl Iterator<Item = PollSubmission> {
         self.current.iter().flat_map(|current| {
             let mut orphans = current.iter_orphans(&self.station_name).peekable();
-            let mut poll = (self.get_unannounced_poll()).filter(|_| !self.is_presenter_ranking);
             let mut answer = current.get_pending_answer().cloned();
             let mut max_bytes = MAX_ACCOMPANYING_BYTES;
             std::iter::from_fn(move || {
-                if poll.is_none() && answer.is_none() {
+                if answer.is_none() {
                     orphans.peek()?;
                 }
                 let max_bytes = std::mem::replace(&mut max_bytes, MAX_LIST_BYTES);
@@ -165,7 +155,6 @@ impl Polls {
                     Answer::get_max_bytes,
                 ));
                 Some(PollSubmission {
-                    poll: poll.take(),
                     answer: answer.take(),
                     counted_answers,
                 })
@@ -193,18 +182,6 @@ impl Polls {
 
     /// Merges a station's submission. Only the presenter calls this.
     pub(crate) fn apply_submission(&mut self, submission: &PollSubmission) {
-        // Only a station of 0.3.0 submits a poll without its rank.
-        if let Some(poll) = submission.poll.clone() {
-            let current_id = self.current.as_ref().map(CurrentPoll::id);
-            let is_successor = poll.previous_id == current_id;
-            if is_successor || current_id.is_none_or(|id| id == poll.id) {
-                self.apply_offer(&PollOffer {
-                    rank: u32::from(is_successor) * self.get_successor_rank(),
-                    replaced_id: poll.previous_id,
-                    poll,
-                });
-            }
-        }
         if let Ok(current) = self.find_poll(submission.counted_answers.poll_id) {
             let is_open = current.is_open();
             let answer = submission.answer.iter().filter(|_| is_open);

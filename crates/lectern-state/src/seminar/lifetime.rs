@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lectern_types::{GrantId, SeminarId, SeminarStatus};
+use lectern_types::SeminarStatus;
 use lectern_wire::state::{Directives, ExpiredSeminar, SeminarLineage, SeminarTag};
 
 use super::{Seminar, StaleEnd};
@@ -23,8 +23,6 @@ impl Seminar {
             id: self.identity.get_id(),
             merged_ids: std::array::from_fn(|index| merged_ids.get(index).copied()),
             ended_id: self.identity.ended_id,
-            is_id_assumed: (self.identity.assumed_id)
-                .is_some_and(|id| Some(id) == self.identity.get_id()),
         }
     }
 
@@ -119,10 +117,8 @@ impl Seminar {
     pub(super) fn find_stale_end(&self, directives: &Directives) -> Option<StaleEnd> {
         let is_stale = directives.is_ended
             && self.is_running()
-            && (directives.seminar.zip(directives.lineage)).is_some_and(|(tag, lineage)| {
-                (directives.is_end_repeated || !self.identity.is_derived_id(tag.id))
-                    && self.identity.is_later_than(tag.id, lineage.rank)
-            });
+            && (directives.seminar.zip(directives.lineage))
+                .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank));
         is_stale.then_some(match directives.is_end_repeated {
             true => StaleEnd::Repeated,
             false => StaleEnd::Original,
@@ -133,54 +129,21 @@ impl Seminar {
         (self.identity.iter_ids()).any(|id| id == tag.id || Some(id) == tag.continued_id)
     }
 
-    /// Follows the seminar of the presenter `grant`, whose directives have been adopted.
-    pub(super) fn follow_announced_identity(&mut self, grant: GrantId) {
-        let heard = self.directives.order.map(|order| (grant, order.end_count));
-        let previous = std::mem::replace(&mut self.heard_end_count, heard);
+    /// Follows the seminar of the presenter, whose directives have been adopted.
+    pub(super) fn follow_announced_identity(&mut self) {
+        self.has_heard_presenter = true;
         if let Some(identity) = self.directives.seminar.zip(self.directives.lineage) {
             // The end of another seminar removes nothing of the own one.
             if self.directives.is_ended && self.is_running() && !self.is_announced(identity.0) {
                 self.hide_seminar();
             }
             self.follow_identity(identity);
-        } else {
-            // A presenter of release 0.4.0 names no seminar, but counts those that it has ended.
-            let has_ended = previous != heard && previous.is_some_and(|(other, _)| other == grant);
-            if has_ended && self.is_running() && !self.directives.is_ended {
-                self.hide_seminar();
-            }
-            // Every process that hears this grant derives the same ID.
-            let end_count = heard.map_or(0, |(_, count)| count.into());
-            let id = SeminarId((grant.nonce as u32).wrapping_add(end_count));
-            let is_id_needed = match self.is_running() {
-                true => !self.directives.is_ended && !self.identity.includes_id(id),
-                false => !(self.is_ended && self.directives.is_ended),
-            };
-            if is_id_needed {
-                self.assume_identity(id);
-            }
         }
-        self.identity.assumed_id =
-            (self.identity.get_id()).filter(|_| self.directives.seminar.is_none());
         // The presenter missed the end.
         if self.is_ended && !self.directives.is_ended {
             self.polls.retire_poll();
             self.start_seminar();
         }
-    }
-
-    /// Makes `id` that of the seminar of a presenter that names none, ranked by the own wall clock.
-    fn assume_identity(&mut self, id: SeminarId) {
-        let running_identity = self.identity.current.filter(|_| self.is_running());
-        self.inherited_entries = running_identity.map(|_| self.list_inherited_entries(id));
-        let tag = SeminarTag {
-            id,
-            continued_id: running_identity.map(|(tag, _)| tag.id),
-        };
-        let lineage = running_identity.map_or(SeminarLineage::default(), |(_, lineage)| lineage);
-        self.follow_identity((tag, lineage));
-        self.identity.raise_rank(self.polls.unix_time_s);
-        self.identity.is_rank_assumed = true;
     }
 
     /// Makes a presenter's seminar the own one.
@@ -204,7 +167,6 @@ impl Seminar {
         let own_rank = self.identity.get_highest_rank();
         self.identity.continued_rank = own_rank.filter(|&rank| was_running && rank > lineage.rank);
         (self.identity.current, self.identity.unverified_deadline_s) = (Some(identity), None);
-        self.identity.is_rank_assumed = false;
         if was_running {
             self.identity.merged_ids.clear();
             self.identity.merge_ids(earlier_ids);
@@ -244,7 +206,7 @@ impl Seminar {
                     .is_some_and(|other| self.expired.ids.contains(&other.id))
         });
         if self.is_running()
-            && (!is_predecessor || self.has_untagged_submission)
+            && !is_predecessor
             && (self.questions.lists_expired_question() || self.polls.shows_expired_poll())
         {
             let id = self.expired.ids.last().copied();
@@ -289,7 +251,7 @@ impl Seminar {
         if self.is_over {
             _ = self.title.take_text();
         }
-        (self.is_over, self.is_ended, self.has_untagged_submission) = (false, false, false);
+        (self.is_over, self.is_ended) = (false, false);
         let id = self.identity.get_id();
         self.identity.merged_ids.clear();
         self.identity

@@ -3,7 +3,6 @@
 
 mod lifetime;
 mod persistence;
-mod unannounced_end;
 
 use std::sync::Arc;
 
@@ -15,7 +14,6 @@ use lectern_wire::state::{
     Directives, ExpiredSeminar, Item, ItemKind, QuestionList, SeminarOrder, SeminarTag,
 };
 
-use self::unannounced_end::InheritedEntries;
 use crate::chair::{Chair, Reports};
 use crate::collector::Announcement;
 use crate::identity::Identity;
@@ -77,16 +75,12 @@ pub(crate) struct Seminar {
     end_count: u32,
     /// Whether a seminar has ended since this process first had a presenter.
     has_seen_end: bool,
-    /// Whether a station of release 0.4.0, which names no seminar, has submitted to this one.
-    has_untagged_submission: bool,
     is_presenting: bool,
     pub stale_end: Option<StaleEnd>,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
-    /// The last presenter that was heard, and the number of seminars that it had ended.
-    heard_end_count: Option<(GrantId, u8)>,
-    /// `Some` until the items of a new presenter of release 0.4.0 have arrived.
-    inherited_entries: Option<InheritedEntries>,
+    /// Whether this process has heard another station present.
+    has_heard_presenter: bool,
 }
 
 impl Seminar {
@@ -97,7 +91,7 @@ impl Seminar {
             replies: Replies::default(),
             title: Title::default(),
             identity: Identity {
-                next_id: ((seed >> 32) as u32).reverse_bits() ^ seed as u32,
+                next_id: seed.reverse_bits(),
                 ..Default::default()
             },
             expired: ExpiredSeminar::default(),
@@ -108,12 +102,10 @@ impl Seminar {
             is_over: false,
             end_count: 0,
             has_seen_end: false,
-            has_untagged_submission: false,
             is_presenting: false,
             stale_end: None,
             queue_author: None,
-            heard_end_count: None,
-            inherited_entries: None,
+            has_heard_presenter: false,
         }
     }
 
@@ -137,7 +129,7 @@ impl Seminar {
         self.questions.iter_orphans().count()
             + self.questions.count_stale_questions()
             + self.polls.count_orphans()
-            + other_count * usize::from(self.directives.lineage.is_some())
+            + other_count
     }
 
     /// Returns the rank that follows the tag of this station's submissions, if the presenter needs it.
@@ -199,10 +191,8 @@ impl Seminar {
                 self.chair.is_reservation_entered = true;
             }
             ChairCommand::SetSeminarEnded(is_ended) => {
-                let was_ended = std::mem::replace(&mut self.chair.directives.is_ended, is_ended);
+                self.chair.directives.is_ended = is_ended;
                 self.chair.directives.is_end_repeated &= is_ended;
-                let end_count = &mut self.chair.end_count;
-                *end_count = end_count.wrapping_add((is_ended && !was_ended).into());
                 self.chair.directives.is_slot_reserved &= !is_ended;
             }
             ChairCommand::OpenPoll {
@@ -262,11 +252,10 @@ impl Seminar {
     pub(crate) fn apply_submission(&mut self, tag: Option<SeminarTag>, item: &Item) {
         // A sender that has not heard the end may deliver the same entry to a later seminar, so it is not dismissed.
         if self.chair.directives.is_ended
-            || tag.is_some_and(|tag| !self.identity.includes_id(tag.id))
+            || tag.is_none_or(|tag| !self.identity.includes_id(tag.id))
         {
             return;
         }
-        self.has_untagged_submission |= tag.is_none();
         match item {
             Item::Submissions(list) => _ = self.questions.apply_submissions(list),
             Item::PollOffer(Some(offer)) => self.polls.apply_offer(offer),
@@ -289,7 +278,6 @@ impl Seminar {
         (self.directives.seminar, self.directives.lineage) = self.identity.current.unzip();
         let poll = self.polls.announce_poll();
         self.directives.order = Some(SeminarOrder {
-            end_count: self.chair.end_count,
             poll: poll.as_ref().map(|announced| announced.order),
         });
         Presentation {
@@ -322,21 +310,14 @@ impl Seminar {
             return self.questions.set_queue(QuestionList::default());
         }
         self.directives = announcement.summary.directives;
-        self.follow_announced_identity(grant);
-        self.follow_unannounced_end(announcement);
+        self.follow_announced_identity();
         // Only the change acts, since a later queue may arrive before the next summary.
         match self.directives.is_ended {
             true if self.is_ended => {}
-            // A presenter of release 0.4.0 does not say when it ended the seminar.
-            true if self.directives.lineage.is_none() => {
-                // This station may stop before that presenter leaves, which also raises the rank.
-                self.identity.raise_rank_above(self.polls.unix_time_s);
-                self.end_seminar();
-            }
             true => self.apply_missed_end(),
             false => self.replies.follow_presenter(announcement),
         }
-        (self.title).follow_presenter((grant, announcement), self.polls.unix_time_s, may_offer);
+        (self.title).follow_presenter(announcement, may_offer);
         self.polls.follow_presenter(announcement);
         if !announcement.is_item_pending(ItemKind::Queue) {
             self.questions

@@ -43,7 +43,6 @@ impl Seminar {
                 is_title_deleted: self.title.is_deleted,
                 is_title_cleared: self.title.is_cleared,
                 is_title_migrated: self.title.is_migrated,
-                is_rank_assumed: self.identity.is_rank_assumed,
                 evicted_reply_ids: self.replies.evicted_ids.clone(),
                 timed_out_seminar: (self.identity.timed_out_seminar)
                     .filter(|_| self.identity.current.is_none()),
@@ -141,7 +140,6 @@ impl Seminar {
             None if self.is_over => stored.handle_expiry(Expiry::PresenterTimedOut),
             None => {
                 self.identity.current = stored.identity.current;
-                self.identity.is_rank_assumed = stored.identity.is_rank_assumed;
                 self.identity.has_idle_gap |= stored.identity.has_idle_gap;
                 self.identity.unverified_deadline_s = unverified_deadline_s;
                 self.is_over = stored.is_closed();
@@ -163,7 +161,7 @@ impl Seminar {
         }
         if self.chair.directives.is_end_repeated {
             self.apply_continued_rank(tag, Some(lineage.rank));
-        } else if self.queue_author.is_none() && self.heard_end_count.is_none() {
+        } else if self.queue_author.is_none() && !self.has_heard_presenter {
             self.follow_identity((tag, lineage));
         }
     }
@@ -202,7 +200,6 @@ impl Seminar {
         (identity.current, identity.merged_ids) = (stored.identity, stored.merged_ids);
         (identity.ended_id, identity.has_idle_gap) = (stored.ended_id, stored.has_idle_gap);
         identity.timed_out_seminar = stored.timed_out_seminar;
-        identity.is_rank_assumed = stored.is_rank_assumed;
         let is_expired = (identity.get_id()).is_some_and(|id| stored.expired.ids.contains(&id));
         (seminar.is_ended, seminar.is_over) = (state.is_ended, state.is_ended || is_expired);
         seminar.chair.directives.is_slot_reserved = state.is_slot_reserved;

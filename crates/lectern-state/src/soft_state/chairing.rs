@@ -163,8 +163,10 @@ impl SoftState {
         directives.continued_rank = self.seminar.get_submitted_rank();
         directives.title_order = (self.seminar.title.get_order()).filter(|_| self.is_presenter());
         directives.is_title_new = self.seminar.title.is_new;
-        self.announcer
-            .update_summary(|summary| summary.directives = directives);
+        self.announcer.update_summary(|summary| {
+            summary.seminar_id = directives.seminar.map(|tag| tag.id);
+            summary.directives = directives;
+        });
     }
 
     pub(super) fn get_reports(&self) -> Reports {

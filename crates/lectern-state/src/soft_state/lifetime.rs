@@ -123,14 +123,6 @@ impl SoftState {
 
     /// Passes the presenter of a new floor view to the timers.
     pub(super) fn record_presenter(&mut self, now: LocalTime) {
-        // A presenter of release 0.4.0 has no rank, so stations compare when each last heard it.
-        if self.seminar.directives.order.is_some()
-            && self.seminar.directives.lineage.is_none()
-            && self.get_presenter_grant() != self.expiry_timers.last_presenter
-        {
-            let time_s = self.convert_to_unix_time(self.last_presenter_time);
-            self.seminar.identity.raise_rank_above(time_s);
-        }
         let timers = &mut self.expiry_timers;
         // A paused station notices the loss of its presenter late.
         timers.set_presenter(
@@ -216,20 +208,6 @@ impl SoftState {
     ) -> Option<WireTime> {
         let (id, time) = self.end_time?;
         (find_ended_id(directives)? == id && now - time < PRESENTER_TIMEOUT).then(|| time.into())
-    }
-
-    /// Discards a rank from the own wall clock if `directives` date the end of that seminar after its last summary.
-    pub(super) fn discard_assumed_rank(&mut self, times: PacketTimes, directives: &Directives) {
-        let identity = &mut self.seminar.identity;
-        if let Some((id, running_time)) = self.running_time
-            && find_ended_id(directives) == Some(id)
-            && identity.is_derived_id(id)
-            && let Some(end_time) = (directives.end_time).and_then(|time| times.convert_time(time))
-            && end_time - DELAY_MARGIN > running_time
-            && let Some((_, lineage)) = &mut identity.current
-        {
-            lineage.rank = 0;
-        }
     }
 
     /// Closes the waiting questions that were asked before the announced end, and makes the others

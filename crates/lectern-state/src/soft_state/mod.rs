@@ -199,7 +199,6 @@ impl SoftState {
                 .polls
                 .opening
                 .handle_summary(grant, times, directives);
-            self.discard_assumed_rank(times, directives);
         }
         let collector = &mut self.collectors[grant.slot.index()];
         collector.take_if(|collector| collector.grant != grant);
@@ -243,6 +242,11 @@ impl SoftState {
     /// Charges a schedule of short grants with `body_bytes` to the rate of state packets.
     pub fn record_schedule_packet(&mut self, now: LocalTime, body_bytes: usize) {
         self.announcer.carousel.record_packet(now, body_bytes);
+    }
+
+    /// Returns the seminar that this station names whenever it holds a slot.
+    pub fn get_announced_seminar_id(&self) -> Option<SeminarId> {
+        self.announcer.announcement().summary.seminar_id
     }
 
     /// Returns the holder of `slot`, unless it only sends files.

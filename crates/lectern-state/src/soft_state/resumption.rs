@@ -16,7 +16,6 @@ use crate::expiry::{ExpiryTimers, PRESENTER_TIMEOUT};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateCheckpoint {
     max_item_version: u32,
-    end_count: u8,
     role: Option<RoleCheckpoint>,
     /// The own grant, if the last presenter's user has given up the role.
     vacancy_grant: Option<GrantId>,
@@ -56,7 +55,6 @@ impl SoftState {
     pub fn build_checkpoint(&self) -> StateCheckpoint {
         StateCheckpoint {
             max_item_version: self.announcer.carousel.get_max_version(),
-            end_count: self.seminar.chair.end_count,
             role: self.build_role_checkpoint(),
             vacancy_grant: (self.floor.floor_status.grant())
                 .filter(|_| self.expiry_timers.is_role_released),
@@ -85,7 +83,6 @@ impl SoftState {
     /// Makes empty state continue from the checkpoint of an earlier process.
     pub fn restore_checkpoint(&mut self, checkpoint: StateCheckpoint) {
         (self.announcer.carousel).skip_versions(checkpoint.max_item_version);
-        self.seminar.chair.end_count = checkpoint.end_count;
         if let Some(role) = &checkpoint.role {
             self.seminar.identity.current = Some(role.identity);
             self.seminar.title.text = role.title.clone();

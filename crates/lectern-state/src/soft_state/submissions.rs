@@ -60,14 +60,7 @@ impl SoftState {
                 dismissed_ids: self.list_student_withdrawals().into(),
             })];
         }
-        // A presenter of release 0.4.0 reads no tag.
-        let is_tag_read = (self.get_presenter_announcement())
-            .is_none_or(|(_, announcement)| announcement.summary.directives.lineage.is_some());
-        let tag = self
-            .seminar
-            .identity
-            .get_submission_tag()
-            .filter(|_| is_tag_read);
+        let tag = self.seminar.identity.get_submission_tag();
         items
             .into_iter()
             .map(|item| encode_submission(tag, self.seminar.get_submitted_rank(), item))
@@ -113,7 +106,7 @@ impl SoftState {
 
     /// Returns whether the presenter takes replies and titles.
     fn may_return_texts(&self) -> bool {
-        self.seminar.directives.lineage.is_some() && !self.seminar.is_over
+        !self.seminar.is_over
     }
 
     fn iter_reply_changes(&self) -> impl Iterator<Item = ReplyChanges> {

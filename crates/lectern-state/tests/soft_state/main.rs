@@ -2,7 +2,6 @@
 
 mod announcements;
 mod chairing;
-mod mixed_releases;
 mod network;
 mod polls;
 mod questions;

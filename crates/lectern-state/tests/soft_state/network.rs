@@ -17,8 +17,6 @@ pub struct Network {
     pub views: Vec<StateView>,
     /// The send time and the size on the wire of each packet of station 0.
     sent_packets: Vec<(LocalTime, usize)>,
-    /// The station whose summaries name no seminar, like those of release 0.4.0.
-    pub old_release_index: Option<usize>,
     /// The station that receives no packet.
     pub cut_index: Option<usize>,
     /// The nonce of every grant in the next floor view.
@@ -50,7 +48,6 @@ impl Network {
                 .collect(),
             views: vec![StateView::default(); station_count as usize],
             sent_packets: Vec::new(),
-            old_release_index: None,
             cut_index: None,
             nonce: 7,
             holder_indices: Vec::new(),
@@ -130,17 +127,7 @@ impl Network {
 
     fn send_packets(&mut self) {
         for &index in &self.holder_indices {
-            while let Some(mut body) = self.stations[index].poll_body(self.now) {
-                if self.old_release_index == Some(index)
-                    && let Ok(StateBody::Summary(mut summary)) = StateBody::parse(&body)
-                {
-                    (summary.directives.seminar, summary.directives.lineage) = (None, None);
-                    (
-                        summary.directives.title_order,
-                        summary.directives.is_title_new,
-                    ) = (None, false);
-                    body = StateBody::Summary(summary).to_bytes();
-                }
+            while let Some(body) = self.stations[index].poll_body(self.now) {
                 self.sequence += 1;
                 let header = Header {
                     kind: PacketKind::State,

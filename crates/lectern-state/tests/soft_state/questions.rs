@@ -287,24 +287,3 @@ fn station_that_missed_the_end_of_a_seminar_does_not_bring_its_questions_back() 
     network.advance_ms(3000);
     assert_queue(&network, &[], QuestionStatus::Dismissed);
 }
-
-#[test]
-#[should_panic(expected = "a question of the previous seminar is queued")]
-fn known_issue_station_of_0_4_0_that_missed_a_timer_s_end_brings_its_question_back() {
-    let mut network = Network::new(8);
-    network.stations[ASKER]
-        .ask_question(network.now, "Why?".into())
-        .unwrap();
-    // Without a seminar's tag, the body is that of release 0.4.0.
-    let body = network.stations[ASKER].get_submission_bodies().remove(0);
-    grant_slot_to_asker(&mut network, 0);
-    network.release_floor(0);
-    network.advance_ms(60_000);
-    network.set_floor(&[1], Some(1));
-    network.stations[1]
-        .handle_submission_body(network.now, &body)
-        .unwrap();
-    network.advance_ms(1000);
-    let is_empty = network.views[1].questions.is_empty();
-    assert!(is_empty, "a question of the previous seminar is queued");
-}

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use bytes::BufMut;
-use lectern_types::Slot;
 use lectern_types::limits::MAX_NAME_BYTES;
+use lectern_types::{SeminarId, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::field::write_block;
+use crate::field::{write_block, write_varint};
 use crate::{ParseError, Reader};
 
 const MAX_U24: u128 = (1 << 24) - 1;
 /// The offered slot of a presenter that offers the role to nobody.
 const NO_SLOT: u8 = u8::MAX;
+/// In the byte of the name's length, if a seminar ID follows the name.
+const SEMINAR_FLAG: u8 = 0x80;
 
 /// A holder's relation to the presenter role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub struct GrantDescription<'a> {
     pub presenter_state: PresenterState,
     /// The holder's display name, at most [`MAX_NAME_BYTES`] long.
     pub name: &'a str,
+    /// The seminar in which the holder speaks.
+    pub seminar_id: Option<SeminarId>,
 }
 
 impl<'a> GrantDescription<'a> {
@@ -55,12 +59,15 @@ impl<'a> GrantDescription<'a> {
         let channel_delay = Duration::from_micros(reader.read_u24()?.into());
         let presenter_version = reader.read_u16()?;
         let presenter_state = PresenterState::read(reader)?;
-        let name_length = usize::from(reader.read_u8()?);
+        let length_byte = reader.read_u8()?;
+        let name_length = usize::from(length_byte & !SEMINAR_FLAG);
         if name_length > MAX_NAME_BYTES {
             return Err(ParseError::Invalid("name length"));
         }
         let name = reader.read_text(name_length)?;
+        let seminar_id = (length_byte & SEMINAR_FLAG != 0).then(|| reader.read_u64());
         Ok(Self {
+            seminar_id: seminar_id.transpose()?.map(SeminarId),
             verified_age,
             channel_delay,
             presenter_version,
@@ -75,8 +82,11 @@ impl<'a> GrantDescription<'a> {
             body.put_uint(self.channel_delay.as_micros().min(MAX_U24) as u64, 3);
             body.put_u16(self.presenter_version);
             self.presenter_state.write(body);
-            body.put_u8(self.name.len() as u8);
+            body.put_u8(self.name.len() as u8 | self.seminar_id.map_or(0, |_| SEMINAR_FLAG));
             body.put_slice(self.name.as_bytes());
+            if let Some(id) = self.seminar_id {
+                body.put_u64(id.0);
+            }
         });
     }
 }
@@ -116,10 +126,12 @@ impl PresenterState {
 }
 
 fn read_age(reader: &mut Reader<'_>) -> Result<Duration, ParseError> {
-    Ok(Duration::from_millis(reader.read_u32()?.into()))
+    Ok(Duration::from_millis(
+        reader.read_varint()?.min(u32::MAX.into()),
+    ))
 }
 
 /// Writes `age` in milliseconds, saturating at 49 days.
 fn write_age(body: &mut Vec<u8>, age: Duration) {
-    body.put_u32(age.as_millis().try_into().unwrap_or(u32::MAX));
+    write_varint(body, age.as_millis().min(u32::MAX.into()) as u64);
 }

@@ -11,6 +11,7 @@ use crate::{HEADER_BYTES, Header, TAG_BYTES, WireTime};
 
 fn build_full_announcement(name: &str) -> Control<'_> {
     let description = GrantDescription {
+        seminar_id: Some(lectern_types::SeminarId(5)),
         verified_age: Duration::from_millis(12),
         channel_delay: Duration::from_micros(270_123),
         presenter_version: 7,

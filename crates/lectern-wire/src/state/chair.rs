@@ -3,10 +3,15 @@
 use bytes::BufMut;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Countdown, CountdownCause, CountdownId, CountdownStatus, PollId, QuestionId, SpeakerAction,
+    Countdown, CountdownCause, CountdownId, CountdownStatus, PollId, QuestionId, SeminarId,
+    SpeakerAction,
 };
 
-use super::seminar::{SeminarLineage, SeminarTag, TitleOrder, read_lineage, write_lineage};
+use super::list::{read_option, write_option};
+use super::seminar::{
+    SeminarLineage, SeminarTag, TitleOrder, read_lineage, read_seminar_id, write_lineage,
+    write_seminar_id,
+};
 use crate::field::write_field;
 use crate::{ParseError, Reader, WireTime};
 
@@ -30,7 +35,6 @@ const REPEATED_END_FLAG: u8 = 64;
 const OWN_END_FLAG: u8 = 128;
 const HAS_POLL_FLAG: u8 = 0x80;
 const OPENED_BY_PRESENTER_FLAG: u8 = 0x40;
-const END_COUNT_MASK: u8 = 0x0f;
 
 /// The presenter's request to the holder of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +50,6 @@ pub struct SpeakerRequest {
 /// What tells the presenter's seminar and poll from earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeminarOrder {
-    /// The number of seminars that the presenter has ended. Its lowest four bits are sent.
-    pub end_count: u8,
     /// `None` if the presenter announces no poll.
     pub poll: Option<PollOrder>,
 }
@@ -79,15 +81,15 @@ pub struct Directives {
     pub is_slot_reserved: bool,
     /// Whether the seminar has ended.
     pub is_ended: bool,
-    /// Whether that end is from an earlier grant. Release 0.4.0 cannot tell if it is stale, and does not read it.
+    /// Whether that end is from an earlier grant.
     pub is_end_repeated: bool,
     /// The hand or question whose station is asked to go on air.
     pub called_id: Option<QuestionId>,
-    /// `None` from a presenter of release 0.3.0.
+    /// `None` unless the holder presents.
     pub order: Option<SeminarOrder>,
     /// The seminar of the holder's items. A holder that does not present sends it too.
     pub seminar: Option<SeminarTag>,
-    /// The position of that seminar. Only a presenter sends it, and none of release 0.4.0.
+    /// The position of that seminar. Only a presenter sends it.
     pub lineage: Option<SeminarLineage>,
     /// The rank that the seminar had under an earlier presenter, from a holder whose presenter's is lower.
     pub continued_rank: Option<u32>,
@@ -113,7 +115,7 @@ pub struct SpeakerReport {
     pub is_file_only: bool,
     /// Whether the holder knows that the last presenter's user gave up the role.
     pub is_role_released: bool,
-    /// The low half of that presenter's grant nonce. Release 0.4.0 omits it.
+    /// The low half of that presenter's grant nonce.
     pub released_nonce_bits: Option<u32>,
     /// Whether the holder ended the seminar under this grant, and no longer presents.
     pub has_ended_seminar: bool,
@@ -170,7 +172,7 @@ pub(super) fn write_chair_fields(
     }
     if let Some(tag) = directives.seminar {
         write_field(body, SEMINAR_FIELD, |value| {
-            tag.write(value);
+            write_option(value, tag.continued_id, write_seminar_id);
             if let Some(lineage) = directives.lineage {
                 write_lineage(value, lineage);
                 if let Some(time) = directives.end_time {
@@ -206,6 +208,7 @@ pub(super) fn write_chair_fields(
 
 /// Applies one field of a summary. A field with an unknown type, slot or enumerated value is skipped.
 pub(super) fn read_chair_field(
+    seminar_id: Option<SeminarId>,
     field_type: u8,
     value: &mut Reader<'_>,
     directives: &mut Directives,
@@ -225,8 +228,9 @@ pub(super) fn read_chair_field(
             report.released_nonce_bits = value.read_u32().ok().filter(|_| report.is_role_released);
         }
         ORDER_FIELD => directives.order = Some(read_order(value)?),
-        SEMINAR_FIELD => {
-            directives.seminar = Some(SeminarTag::read(value)?);
+        SEMINAR_FIELD if seminar_id.is_some() => {
+            let continued_id = read_option(value, read_seminar_id)?;
+            directives.seminar = seminar_id.map(|id| SeminarTag { id, continued_id });
             directives.lineage = (!value.is_empty())
                 .then(|| read_lineage(value))
                 .transpose()?;
@@ -264,7 +268,7 @@ fn write_order(value: &mut Vec<u8>, order: SeminarOrder) {
     let flags = order.poll.map_or(0, |poll| {
         HAS_POLL_FLAG | (u8::from(poll.is_opened_by_presenter) * OPENED_BY_PRESENTER_FLAG)
     });
-    value.put_u8(flags | order.end_count & END_COUNT_MASK);
+    value.put_u8(flags);
     if let Some(poll) = order.poll {
         value.put_u32(poll.id_bits);
         value.put_u32(poll.rank);
@@ -285,7 +289,6 @@ fn read_order(value: &mut Reader<'_>) -> Result<SeminarOrder, ParseError> {
         })
     });
     Ok(SeminarOrder {
-        end_count: flags & END_COUNT_MASK,
         poll: poll.transpose()?,
     })
 }

@@ -9,7 +9,7 @@ mod seminar;
 mod stored;
 
 use bytes::BufMut;
-use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId};
+use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId, SeminarId};
 
 pub use chair::{Directives, PollOrder, SeminarOrder, SpeakerReport, SpeakerRequest};
 pub use compaction::CompactionHint;
@@ -26,8 +26,8 @@ pub use stored::{
 use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};
 
-/// Bytes of a symbol body that precede the symbol.
-pub const SYMBOL_HEADER_BYTES: usize = 12;
+/// Bytes of a symbol body that precede the symbol, with a version and a number of two bytes each.
+pub const SYMBOL_HEADER_BYTES: usize = 16;
 
 const SUMMARY_TYPE: u8 = 0;
 const COMPACTION_HINT_TYPE: u8 = 1;
@@ -42,6 +42,8 @@ const POINTER_FIELD: u8 = 0;
 /// The small, frequently repeated part of a holder's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
+    /// The seminar in which the holder speaks.
+    pub seminar_id: Option<SeminarId>,
     /// The source list.
     pub sources: MediaSet,
     /// Whether the holder announces the presenter's items.
@@ -63,6 +65,8 @@ pub struct Summary {
 /// One source or repair symbol of one version of an item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ItemSymbol<'a> {
+    /// The seminar in which the holder speaks.
+    pub seminar_id: Option<SeminarId>,
     /// The item.
     pub kind: ItemKind,
     /// A wrapping count of the item's encodings. Labels belong to the rectangles of equal version.
@@ -77,6 +81,10 @@ pub struct ItemSymbol<'a> {
 
 /// The body of a state packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a body is parsed on the stack and never stored"
+)]
 pub enum StateBody<'a> {
     /// See [`Summary`].
     Summary(Summary),
@@ -111,9 +119,10 @@ impl<'a> StateBody<'a> {
             }
             Self::Symbol(symbol) => {
                 body.put_u8(FIRST_SYMBOL_TYPE + symbol.kind as u8);
-                body.put_u32(symbol.version);
+                write_optional_seminar_id(&mut body, symbol.seminar_id);
+                write_varint(&mut body, symbol.version.into());
                 body.put_uint(symbol.item_bytes as u64, 3);
-                body.put_u32(symbol.number);
+                write_varint(&mut body, symbol.number.into());
                 body.put_slice(symbol.data);
             }
         }
@@ -123,6 +132,7 @@ impl<'a> StateBody<'a> {
 
 fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
     body.put_u8(SUMMARY_TYPE);
+    write_optional_seminar_id(body, summary.seminar_id);
     body.put_u8(
         (u8::from(summary.is_presenter) * PRESENTER_FLAG)
             | (u8::from(summary.is_presenter_requested) * PRESENTER_REQUEST_FLAG)
@@ -144,9 +154,11 @@ fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
 }
 
 fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
+    let seminar_id = read_optional_seminar_id(&mut reader)?;
     let flags = reader.read_u8()?;
     let item_bits = reader.read_varint()?;
     let mut summary = Summary {
+        seminar_id,
         sources: MediaSet::from_bits(flags),
         is_presenter: flags & PRESENTER_FLAG != 0,
         is_presenter_requested: flags & PRESENTER_REQUEST_FLAG != 0,
@@ -162,6 +174,7 @@ fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
             });
         }
         chair::read_chair_field(
+            seminar_id,
             field_type,
             &mut value,
             &mut summary.directives,
@@ -176,9 +189,10 @@ fn parse_symbol(kind_index: u8, mut reader: Reader<'_>) -> Result<ItemSymbol<'_>
         kind: *ItemKind::ALL
             .get(usize::from(kind_index))
             .ok_or(ParseError::Unsupported("item kind"))?,
-        version: reader.read_u32()?,
+        seminar_id: read_optional_seminar_id(&mut reader)?,
+        version: reader.read_varint()? as u32,
         item_bytes: reader.read_u24()? as usize,
-        number: reader.read_u32()?,
+        number: reader.read_varint()? as u32,
         data: reader.read_remaining(),
     };
     if symbol.data.is_empty() || !(symbol.data.len()..=MAX_ITEM_BYTES).contains(&symbol.item_bytes)
@@ -186,6 +200,14 @@ fn parse_symbol(kind_index: u8, mut reader: Reader<'_>) -> Result<ItemSymbol<'_>
         return Err(ParseError::Invalid("item length"));
     }
     Ok(symbol)
+}
+
+fn write_optional_seminar_id(body: &mut Vec<u8>, id: Option<SeminarId>) {
+    body.put_u64(id.map_or(0, |id| id.0));
+}
+
+fn read_optional_seminar_id(reader: &mut Reader<'_>) -> Result<Option<SeminarId>, ParseError> {
+    Ok(Some(SeminarId(reader.read_u64()?)).filter(|id| id.0 != 0))
 }
 
 fn write_point(body: &mut Vec<u8>, point: Point) {

@@ -136,8 +136,6 @@ impl AnswerList {
 /// What a station asks the presenter to count or to restore.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PollSubmission {
-    /// The poll, if a presenter that knows no [`PollOffer`] lacks it or its phase.
-    pub poll: Option<Arc<Poll>>,
     /// The station's own answer, which only an open poll counts.
     pub answer: Option<Answer>,
     /// Answers that an earlier presenter counted. It also names the poll of `answer`.
@@ -257,14 +255,12 @@ pub(super) fn read_answer_list(reader: &mut Reader<'_>) -> Result<AnswerList, Pa
 }
 
 pub(super) fn write_poll_submission(bytes: &mut Vec<u8>, submission: &PollSubmission) {
-    write_option(bytes, submission.poll.as_deref(), write_poll);
     write_option(bytes, submission.answer.as_ref(), write_answer);
     write_answer_list(bytes, &submission.counted_answers);
 }
 
 pub(super) fn read_poll_submission(reader: &mut Reader<'_>) -> Result<PollSubmission, ParseError> {
     Ok(PollSubmission {
-        poll: read_option(reader, read_poll)?,
         answer: read_option(reader, read_answer)?,
         counted_answers: read_answer_list(reader)?,
     })

@@ -110,12 +110,17 @@ impl TitleOffer {
     }
 }
 
+/// Four zero bytes precede the ID, because older state files have IDs of four bytes.
 pub(super) fn write_seminar_id(bytes: &mut Vec<u8>, id: SeminarId) {
-    bytes.put_u32(id.0);
+    bytes.put_u32(0);
+    bytes.put_u64(id.0);
 }
 
 pub(super) fn read_seminar_id(reader: &mut Reader<'_>) -> Result<SeminarId, ParseError> {
-    reader.read_u32().map(SeminarId)
+    match reader.read_u32()? {
+        0 => reader.read_u64().map(SeminarId),
+        short_id => Ok(SeminarId(short_id.into())),
+    }
 }
 
 pub(super) fn write_lineage(bytes: &mut Vec<u8>, lineage: SeminarLineage) {

@@ -129,8 +129,6 @@ pub struct StoredSeminar {
     pub is_title_cleared: bool,
     /// Whether the title is from a file of release 0.4.0, and no presenter has ranked it since.
     pub is_title_migrated: bool,
-    /// Whether the rank in `identity` is from this station's wall clock, because its presenter named none.
-    pub is_rank_assumed: bool,
     /// The seminar that had ended before the 15 minutes ran out, until the next one starts.
     pub timed_out_seminar: Option<Predecessor>,
 }
@@ -375,7 +373,6 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
             | (u8::from(seminar.is_title_cleared) * CLEARED_TITLE_FLAG)
             | (u8::from(seminar.is_title_migrated) * MIGRATED_TITLE_FLAG),
     );
-    bytes.put_u8(seminar.is_rank_assumed.into());
 }
 
 fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
@@ -409,7 +406,6 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         seminar.is_title_deleted = flags & DELETED_TITLE_FLAG != 0;
         seminar.is_title_cleared = flags & CLEARED_TITLE_FLAG != 0;
         seminar.is_title_migrated = flags & MIGRATED_TITLE_FLAG != 0;
-        seminar.is_rank_assumed = read_flag(reader)?;
     }
     Ok(seminar)
 }
@@ -419,7 +415,6 @@ fn write_questions(bytes: &mut Vec<u8>, questions: &StoredQuestions) {
     write_list(bytes, &questions.orphaned_questions, write_question);
     write_list(bytes, &questions.expired_questions, write_question);
     write_ids(bytes, &questions.expired_own_ids);
-    // Release 0.4.0 dismisses the expired questions unless this flag is 0.
     bytes.put_u8(0);
     write_list(bytes, &questions.own_questions, |bytes, own| {
         write_question(bytes, &own.question);

@@ -8,7 +8,7 @@ const STUDENT: Student = Student {
 };
 
 /// Returns the view of a running seminar with a presenter.
-fn create_view(id: u32) -> StateView {
+fn create_view(id: u64) -> StateView {
     StateView {
         presenter: Some(GrantId {
             slot: Slot::ALL[0],
