@@ -18,15 +18,21 @@ fn assert_metrics(name: &str, limits: &[(&str, std::ops::Range<f64>)]) {
     }
 }
 
+/// The video loss of one seed ranges from 2% to 4%, and changes with the size of any packet.
 #[test]
 fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
-    assert_metrics(
-        "capacity-fall",
-        &[
-            ("screen_psnr_min_db", 32.0..99.0),
-            ("video_loss_percent", 0.0..3.0),
-        ],
-    );
+    let _cores = support::reserve_cores(1);
+    for mut scenario in iter_codec_variants(load_scenario("links/capacity-fall")) {
+        let loss_percents = [1, 2, 3, 4].map(|seed| {
+            scenario.seed = seed;
+            let report = simulate_and_check(&scenario).unwrap();
+            assert!(report.passed, "{:#?}", report.violations);
+            assert!(report.get_metric("screen_psnr_min_db").unwrap() >= 32.0);
+            report.get_metric("video_loss_percent").unwrap()
+        });
+        let mean_percent = loss_percents.iter().sum::<f64>() / 4.0;
+        assert!(mean_percent < 3.0, "video losses: {loss_percents:?}");
+    }
 }
 
 #[test]
