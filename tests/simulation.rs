@@ -11,7 +11,7 @@ use lectern_sim::explore::{generate_scenario, simulate_and_check};
 use lectern_sim::{SimulationConfig, simulate_scenario};
 use lectern_trace::scenario::{Action, Scenario, Timeline};
 use lectern_trace::{StationEvent, StationLogReader};
-use support::run::{get_scenario_path, load_scenario};
+use support::run::load_scenario;
 use support::{create_command, get_core_count, reserve_cores};
 
 /// Nobody can win a slot if every packet is corrupt, and corruption is not an outage.
@@ -232,16 +232,19 @@ fn every_action_passes_and_saved_evidence_equals_evidence_in_memory() {
         reserve_cores(get_thread_count()),
         tempfile::tempdir().unwrap(),
     );
-    let path = get_scenario_path("faults/every-action");
+    let mut scenario = load_scenario("faults/every-action");
+    scenario.stations.is_recording = true;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, scenario.to_toml()).unwrap();
     let (status, text) = run_lectern(
         "simulate",
-        &[path.to_str().unwrap()],
+        &[file.path().to_str().unwrap()],
         directory.path(),
         get_thread_count(),
     );
     assert_eq!(status, 0, "{text}");
     let saved = lectern_check::check_directory(directory.path()).unwrap();
-    let in_memory = simulate_and_check(&load_scenario("faults/every-action")).unwrap();
+    let in_memory = simulate_and_check(&scenario).unwrap();
     assert!(saved.promises.values().all(|tally| tally.checked > 0));
     assert_eq!(
         (saved.promises, saved.metrics),

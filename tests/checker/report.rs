@@ -64,7 +64,7 @@ fn run_with_nobody_on_air_names_the_promises_that_it_did_not_exercise() {
     assert!(!summary.contains("every promise held"), "{summary}");
     let verdict = summary.lines().last().unwrap();
     assert!(
-        verdict.starts_with("PASSED: 2 of 14 promises held"),
+        verdict.starts_with("PASSED: 2 of 15 promises held"),
         "{summary}"
     );
     assert!(verdict.contains("media_continuity") && !verdict.contains("agreement"));
@@ -73,13 +73,13 @@ fn run_with_nobody_on_air_names_the_promises_that_it_did_not_exercise() {
             .as_array()
             .unwrap()
             .len(),
-        12
+        13
     );
     assert_eq!(
         run.read_file("report.html")
             .matches(">Not exercised<")
             .count(),
-        12
+        13
     );
 }
 

@@ -54,7 +54,11 @@ fn control_run_has_samples_of_every_promise() {
     let mut report = CONTROL.assert_passes();
     let file_tally = crate::files::FILE_RUN.assert_passes().promises["file_transfer"];
     report.promises.insert("file_transfer".into(), file_tally);
-    assert_eq!(report.promises.len(), 14);
+    let lesson_tally = crate::lesson::LESSON_RUN.assert_passes().promises["lesson_integrity"];
+    report
+        .promises
+        .insert("lesson_integrity".into(), lesson_tally);
+    assert_eq!(report.promises.len(), 15);
     assert!(
         report.promises.values().all(|tally| tally.checked > 0),
         "{report}"

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use crate::CheckError;
 use crate::findings::{Findings, to_milliseconds};
 use crate::lease::{Lease, list_leases};
+use crate::lesson::{OutageEntry, evaluate_lesson};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
 use crate::metrics::recording::measure_recordings;
 use crate::metrics::restart::{Restart, RestartGaps, list_restarts};
@@ -36,10 +37,13 @@ pub struct Evaluation {
     pub findings: Findings,
     /// The reception of each grant.
     pub reception: BTreeMap<GrantIndex, Reception>,
+    /// The reception of all grants outside long outages, in a run that has a long fade.
+    pub outside_outage_reception: Option<Reception>,
     pub join_times: Histogram,
     pub first_audio_times: FirstAudioTimes,
     pub restart_gaps: RestartGaps,
     pub recording_samples: Samples,
+    pub lesson_outages: Vec<OutageEntry>,
     /// The metrics that the checks across processes yield.
     pub metrics: Vec<Metric>,
     pub observations: Observations,
@@ -70,6 +74,10 @@ pub fn evaluate_run(truth: &Truth, evidence: &Evidence) -> Result<Evaluation, Ch
     }
     evaluation.check_floor(truth, &list_leases(truth, &receivers), &receivers);
     evaluation.check_channel(truth);
+    let lesson = evaluate_lesson(truth, evidence)?;
+    evaluation.findings.merge(lesson.findings);
+    evaluation.recording_samples.merge(&lesson.samples);
+    evaluation.lesson_outages = lesson.outages;
     coverage::check_run(truth, &mut evaluation.findings);
     Ok(evaluation)
 }
@@ -105,6 +113,10 @@ fn evaluate_process<'a>(
             .entry(stream.grant_index)
             .or_default()
             .add_stream(truth, receiver, stream);
+        if truth.has_long_fade {
+            (evaluation.outside_outage_reception.get_or_insert_default())
+                .add_stream_outside_outages(truth, receiver, stream);
+        }
     }
     state_sync::check_playback(truth, &playback, findings);
     questions::check_playback(truth, &playback, findings);
@@ -137,6 +149,9 @@ impl Evaluation {
         self.findings.merge(other.findings);
         for (&index, reception) in &other.reception {
             self.reception.entry(index).or_default().merge(reception);
+        }
+        if let Some(reception) = &other.outside_outage_reception {
+            (self.outside_outage_reception.get_or_insert_default()).merge(reception);
         }
         self.join_times.merge(&other.join_times);
         self.first_audio_times.merge(other.first_audio_times);

@@ -30,6 +30,7 @@ pub enum Check {
     StateSync,
     PollTally,
     FileTransfer,
+    LessonIntegrity,
     ControlBudget,
     Reporting,
     ObserverAgreement,
@@ -82,6 +83,9 @@ impl Check {
             }
             Self::FileTransfer => {
                 "A station stores only whole files that were sent, each once, and a file gives way while all slots are held."
+            }
+            Self::LessonIntegrity => {
+                "What a station stores of a lesson is bit for bit what a user had on air."
             }
             Self::ControlBudget => "Control traffic takes under 5% of the channel.",
             Self::Reporting => "The run reached its end, and every running station kept its log.",

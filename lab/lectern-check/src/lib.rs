@@ -7,6 +7,7 @@ mod error;
 mod evaluation;
 mod findings;
 mod lease;
+mod lesson;
 mod metrics;
 mod playback;
 mod promises;
@@ -24,6 +25,7 @@ use lectern_trace::Evidence;
 
 pub use crate::error::CheckError;
 pub use crate::findings::{Tally, Violation};
+pub use crate::lesson::{OutageCause, OutageEntry};
 pub use crate::metrics::Samples;
 pub use crate::report::*;
 pub use crate::timing::{Delay, Stage, Timing};

@@ -8,6 +8,8 @@ use crate::time_set::{Span, TimeSet, get_length};
 pub const ANNOUNCEMENT_INTERVAL: Micros = 250 * MILLISECOND;
 /// The longest outage that excuses nothing by itself.
 pub const SHORT_OUTAGE: Micros = 200 * MILLISECOND;
+/// The shortest outage that the lesson's metrics list, and that the metrics outside outages leave out.
+const LONG_OUTAGE: Micros = SECOND;
 /// The time allowed for agreeing, and for joining a source.
 pub const CONVERGENCE_LIMIT: Micros = 3 * SECOND;
 /// The maximum age of a shown screen frame or pointer position.
@@ -32,6 +34,11 @@ pub fn get_cold_extension(byte_count: i64, slot_rate_kbps: u32) -> Micros {
 /// Returns the factor by which a holder's control rates shrink in a slot of `slot_rate_kbps`.
 pub fn get_slot_scale(slot_rate_kbps: u32) -> f64 {
     (f64::from(slot_rate_kbps) / f64::from(STANDARD_SLOT_RATE_KBPS)).min(1.0)
+}
+
+/// Returns the outages that last for at least 1 s.
+pub fn select_long_outages(outages: &TimeSet) -> TimeSet {
+    outages.select_longer_than(LONG_OUTAGE - 1)
 }
 
 /// Lists the instants whose last `window` held an outage, other than a single short one.

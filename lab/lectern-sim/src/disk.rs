@@ -10,6 +10,8 @@ use lectern_types::LocalTime;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::lesson::LessonDisk;
+
 /// What a synchronized write takes, from a solid-state disk to a rotating one.
 const WRITE_DURATIONS: std::ops::Range<Micros> = MILLISECOND..40 * MILLISECOND;
 /// What a correct wall clock reads at the start of a scenario.
@@ -37,6 +39,13 @@ pub(crate) struct StoredFile {
 
 /// The file that is stored under each station name.
 pub(crate) type DiskImage = BTreeMap<String, StoredFile>;
+
+/// All that a station keeps between two processes.
+#[derive(Clone, Default)]
+pub(crate) struct StationDisks {
+    pub state: DiskImage,
+    pub lesson: LessonDisk,
+}
 
 pub(crate) struct Disk {
     pub image: DiskImage,
@@ -70,6 +79,7 @@ impl Disk {
     ) -> Result<()> {
         self.clock_error_s = clock_offset_s + host.step_sum_s;
         station.enable_storage(now, self.read_wall_clock(time));
+        station.set_unix_time(now, self.read_unix_ms(time) as u64);
         match self.image.get(&self.station_name) {
             Some(file) if file.write_time < host.boot_time => {
                 station.restore_state_from_wall_time(now, &file.content, file.write_unix_time_s)?;
@@ -93,12 +103,17 @@ impl Disk {
     ) -> Result<()> {
         self.clock_error_s += step_s;
         station.set_wall_clock(now, self.read_wall_clock(time));
+        station.set_unix_time(now, self.read_unix_ms(time) as u64);
         if let Some((file, deadline)) = &self.rebooted_file
             && time < *deadline
         {
             station.restore_state_from_wall_time(now, &file.content, file.write_unix_time_s)?;
         }
         Ok(())
+    }
+
+    pub fn read_unix_ms(&self, time: Micros) -> i64 {
+        (1000.0 * (START_UNIX_TIME_S + self.clock_error_s)) as i64 + time / MILLISECOND
     }
 
     fn read_wall_clock(&self, time: Micros) -> u32 {

@@ -9,6 +9,7 @@ mod deck;
 mod disk;
 pub mod explore;
 mod files;
+mod lesson;
 mod log_output;
 mod player;
 mod process;

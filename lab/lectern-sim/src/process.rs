@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lectern_bus::model::Broadcast;
+use lectern_lesson::EngineSettings;
 use lectern_media::get_media_rates;
 use lectern_proto::{Checkpoint, Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
@@ -23,6 +24,7 @@ use crate::clip::{ClipKey, get_available_media, load_clip};
 use crate::deck::{DeckOutput, DeckPlayer};
 use crate::disk::{Disk, DiskImage, HostClocks};
 use crate::files::ProcessFiles;
+use crate::lesson::{LessonDisk, ProcessLesson};
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
@@ -48,6 +50,8 @@ pub(crate) struct Process {
     pub transmits: Vec<(Micros, Transmit)>,
     /// `Some` in a scenario with files.
     pub files: Option<ProcessFiles>,
+    /// `Some` in a scenario with `is_recording`.
+    pub lesson: Option<ProcessLesson>,
     pub disk: Disk,
     /// `Some` during a shutdown.
     pub exit_time: Option<Micros>,
@@ -96,6 +100,7 @@ impl Process {
             grant: None,
             transmits: Vec::new(),
             files: None,
+            lesson: None,
             exit_time: None,
             checkpoint: None,
             disk: Disk::new(setup.name.clone(), setup.media_seed),
@@ -153,6 +158,20 @@ impl Process {
         self.flush_output()
     }
 
+    /// Starts to record the lesson on `disk`.
+    pub fn open_lesson(&mut self, disk: LessonDisk) {
+        let unix_ms = self.disk.read_unix_ms(self.time);
+        let origin_ms = unix_ms - self.get_local_time().as_micros() / 1000;
+        let settings = EngineSettings::new(self.media_seed, origin_ms);
+        self.station.enable_lesson();
+        self.lesson = Some(ProcessLesson::open(
+            self.time,
+            disk,
+            settings,
+            &mut self.log,
+        ));
+    }
+
     /// A paused process notices the step when it resumes.
     pub fn step_wall_clock(&mut self, step_s: f64) -> Result<()> {
         if let Some(buffer) = &mut self.socket_buffer {
@@ -175,6 +194,7 @@ impl Process {
     /// Completes every write, as the daemon does before its exit.
     pub fn flush_disk(&mut self) {
         let now = self.get_local_time();
+        self.lesson.iter_mut().for_each(ProcessLesson::commit);
         self.station.request_write();
         self.disk.run_writes(self.time, now, &mut self.station);
         while self.disk.poll_timeout().is_some() {
@@ -451,6 +471,9 @@ impl Process {
         }
         self.run_deck()?;
         self.disk.run_writes(self.time, now, &mut self.station);
+        if let Some(lesson) = &mut self.lesson {
+            lesson.exchange_packets((self.time, now), &mut self.station, &mut self.log)?;
+        }
         let deck_time = self.deck.as_ref().and_then(DeckPlayer::poll_timeout);
         let capture_times = self
             .players

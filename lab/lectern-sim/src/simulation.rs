@@ -24,8 +24,9 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::clip::preload_clips;
-use crate::disk::{DiskImage, HostClocks};
+use crate::disk::{HostClocks, StationDisks};
 use crate::files::ProcessFiles;
+use crate::lesson::{LessonDisk, ProcessLesson};
 use crate::log_output::LogOutput;
 use crate::process::Process;
 
@@ -95,10 +96,11 @@ struct Simulation<'a> {
     processes: Vec<Option<Box<Process>>>,
     /// One for each station, in a scenario with files.
     file_observers: Vec<FileObserver>,
-    /// What each station's last process left in its state directory.
-    disks: Vec<DiskImage>,
-    /// Each station's state directory at its last `save_disk`.
-    saved_disks: Vec<DiskImage>,
+    empty_disks: StationDisks,
+    /// What each station's last process left.
+    disks: Vec<StationDisks>,
+    /// What each station had at its last `save_disk`.
+    saved_disks: Vec<StationDisks>,
     /// What the last process of each station index and name left in memory, and when that expires.
     checkpoints: BTreeMap<(usize, String), (Checkpoint, Micros)>,
     host_clocks: Vec<HostClocks>,
@@ -111,12 +113,15 @@ struct Simulation<'a> {
     bus_log: BusLogWriter<LogOutput>,
     runner_log: RunnerLogWriter<LogOutput>,
     station_logs: BTreeMap<ProcessId, LogSource>,
+    /// What each recording process left, which is read at the end, in parallel.
+    ended_lessons: Vec<(ProcessId, LessonDisk)>,
 }
 
 impl<'a> Simulation<'a> {
     fn new(scenario: &'a Scenario, output_directory: Option<&'a Path>) -> Result<Self> {
         let create_log =
             |name| LogOutput::create(output_directory.map(|directory| directory.join(name)));
+        let empty_disks = StationDisks::default();
         Ok(Self {
             scenario,
             output_directory,
@@ -129,8 +134,9 @@ impl<'a> Simulation<'a> {
                 .filter(|_| scenario.has_files())
                 .map(FileObserver::create)
                 .collect::<Result<_, _>>()?,
-            disks: vec![DiskImage::new(); scenario.station_count],
-            saved_disks: vec![DiskImage::new(); scenario.station_count],
+            disks: vec![empty_disks.clone(); scenario.station_count],
+            saved_disks: vec![empty_disks.clone(); scenario.station_count],
+            empty_disks,
             checkpoints: BTreeMap::new(),
             host_clocks: vec![HostClocks::default(); scenario.station_count],
             reboot_flags: vec![false; scenario.station_count],
@@ -140,6 +146,7 @@ impl<'a> Simulation<'a> {
             bus_log: BusLogWriter::new(create_log(BUS_LOG_FILE_NAME)?),
             runner_log: RunnerLogWriter::new(create_log(RUNNER_LOG_FILE_NAME)?),
             station_logs: BTreeMap::new(),
+            ended_lessons: Vec::new(),
         })
     }
 
@@ -390,14 +397,17 @@ impl<'a> Simulation<'a> {
         if let Some((checkpoint, _)) = checkpoint {
             process.restore_checkpoint(checkpoint);
         }
-        let image = match setup.disk {
-            Disk::Empty => DiskImage::new(),
+        let disks = match setup.disk {
+            Disk::Empty => self.empty_disks.clone(),
             Disk::Own => self.copy_disk(index),
             Disk::Saved => self.saved_disks[index].clone(),
             Disk::CopyOf(source_index) => self.copy_disk(source_index),
         };
         self.log_event(RunnerEvent::MountDisk(id.station, setup.disk));
-        process.mount_disk(image, self.host_clocks[index], setup)?;
+        process.mount_disk(disks.state, self.host_clocks[index], setup)?;
+        if self.scenario.stations.is_recording {
+            process.open_lesson(disks.lesson);
+        }
         process.files = (self.file_observers.get(index))
             .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))
             .transpose()?;
@@ -405,11 +415,15 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    fn copy_disk(&self, index: usize) -> DiskImage {
-        let process = self.processes[index].as_ref();
-        process
-            .map_or(&self.disks[index], |process| &process.disk.image)
-            .clone()
+    fn copy_disk(&self, index: usize) -> StationDisks {
+        let Some(process) = &self.processes[index] else {
+            return self.disks[index].clone();
+        };
+        StationDisks {
+            state: process.disk.image.clone(),
+            lesson: (process.lesson.as_ref())
+                .map_or_else(|| self.empty_disks.lesson.clone(), ProcessLesson::copy_disk),
+        }
     }
 
     /// Ends the process of the station `index` if it is shutting down, with an `exit_time` up to `deadline`.
@@ -425,20 +439,30 @@ impl<'a> Simulation<'a> {
     }
 
     fn end_process(&mut self, index: usize) -> Result<()> {
+        self.disks[index] = self.copy_disk(index);
         if let Some(mut process) = self.processes[index].take() {
+            if process.lesson.is_some() {
+                (self.ended_lessons).push((process.id, self.disks[index].lesson.clone()));
+            }
             self.checkpoints.extend(
                 process
                     .take_checkpoint()
                     .map(|entry| ((index, process.disk.station_name.clone()), entry)),
             );
-            self.disks[index] = process.disk.image.clone();
             self.station_logs.insert(process.id, process.finish_log()?);
         }
         Ok(())
     }
 
     fn finish_evidence(mut self) -> Result<Evidence> {
+        for process in self.processes.iter_mut().flatten() {
+            process.lesson.iter_mut().for_each(ProcessLesson::commit);
+        }
         (0..self.processes.len()).try_for_each(|index| self.end_process(index))?;
+        let events: Vec<_> = (self.ended_lessons.par_iter())
+            .map(|(id, disk)| RunnerEvent::StoredLesson(*id, disk.list_stored_ranges()))
+            .collect();
+        events.into_iter().for_each(|event| self.log_event(event));
         while let Some(time) = self.channel.poll_timeout() {
             self.channel.poll_broadcast(time);
         }

@@ -11,7 +11,9 @@ use lectern_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Disk, GeneratedFile, LinkFault, Scenario, ScreenSettings};
-use crate::{Digest, LogRecord, LogWriter, MILLISECOND, Micros, StationIndex, Votes, pad_votes};
+use crate::{
+    Digest, LogRecord, LogWriter, MILLISECOND, Micros, StationIndex, StoredRange, Votes, pad_votes,
+};
 
 /// Writes a runner log.
 pub type RunnerLogWriter<W> = LogWriter<RunnerRecord, W>;
@@ -196,6 +198,8 @@ pub enum RunnerEvent {
     ClockStep(StationIndex, Micros),
     /// The runner has woken for its next step, with this lateness, which is over its limit.
     LateWakeUp(Micros),
+    /// What the disk of a recording process held of the lesson after its end. It may follow [`Self::End`].
+    StoredLesson(ProcessId, Vec<StoredRange>),
 }
 
 impl RunnerEvent {

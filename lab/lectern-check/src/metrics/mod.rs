@@ -43,7 +43,7 @@ impl Mean {
         self.add_total(other.total, other.weight);
     }
 
-    fn to_percent(self) -> Self {
+    pub fn to_percent(self) -> Self {
         Self {
             total: 100.0 * self.total,
             ..self

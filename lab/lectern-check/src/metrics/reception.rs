@@ -8,7 +8,7 @@ use lectern_types::MediaKind;
 use super::histogram::PsnrHistogram;
 use super::{Histogram, Mean, Metrics, Samples, find_measured_times};
 use crate::playback::{Receiver, Stream};
-use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT};
+use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT, select_long_outages};
 use crate::time_set::{Span, TimeSet, intersect_spans};
 use crate::truth::Truth;
 
@@ -33,9 +33,56 @@ pub struct Reception {
 
 impl Reception {
     pub fn add_stream(&mut self, truth: &Truth, receiver: &Receiver, stream: &Stream) {
+        self.add_stream_except(truth, receiver, stream, &TimeSet::default());
+    }
+
+    /// Leaves out the long outages at either end, and the time allowed for joining after each.
+    pub fn add_stream_outside_outages(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        stream: &Stream,
+    ) {
+        let sender_link = truth.get_link(truth.get_holder(stream.grant).id.station);
+        let outages = [
+            &receiver.outages,
+            &sender_link.uplink_outages,
+            &sender_link.downlink_outages,
+        ];
+        let outages = TimeSet::from_iter(outages.map(select_long_outages));
+        self.add_stream_except(
+            truth,
+            receiver,
+            stream,
+            &outages.offset_bounds(0, CONVERGENCE_LIMIT),
+        );
+    }
+
+    /// Returns the main metrics, under the names that they have outside long outages.
+    pub fn to_outside_outage_samples(&self) -> Samples {
+        let mut samples = Samples::default();
+        samples.add_durations("outside_outage_screen_delay", &self.screen_delay);
+        samples.add_mean("outside_outage_screen_psnr_db", self.screen_psnr_db);
+        samples.add_mean(
+            "outside_outage_video_loss_percent",
+            self.video_loss.to_percent(),
+        );
+        for (loss, _) in self.audio_losses.values() {
+            samples.add_mean("outside_outage_audio_loss_percent", loss.to_percent());
+        }
+        samples
+    }
+
+    fn add_stream_except(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        stream: &Stream,
+        excluded: &TimeSet,
+    ) {
         let settled = receiver.span.start + CONVERGENCE_LIMIT..receiver.span.end;
         let source_times = find_measured_times(truth, stream.grant, stream.source).clip(&settled);
-        let measured = &source_times - &truth.find_scripted_faults(receiver.process);
+        let measured = &(&source_times - &truth.find_scripted_faults(receiver.process)) - excluded;
         match stream.source.kind {
             MediaKind::Audio => self.add_audio(truth, receiver, stream, &measured),
             MediaKind::Video => self.add_video(receiver, stream, &measured),

@@ -11,7 +11,7 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 21] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 25] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
@@ -28,6 +28,18 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 21] = [
     ("floor_takeover_max_ms", "floor_takeover", 100.0),
     ("restart_gap_max_ms", "restart_gap", 100.0),
     ("recording_kill_loss_max_ms", "recording_kill_loss", 100.0),
+    ("lesson_playable_p95_ms", "lesson_playable", 95.0),
+    ("lesson_stored_p95_ms", "lesson_stored", 95.0),
+    (
+        "outside_outage_screen_delay_p50_ms",
+        "outside_outage_screen_delay",
+        50.0,
+    ),
+    (
+        "outside_outage_screen_delay_p99_ms",
+        "outside_outage_screen_delay",
+        99.0,
+    ),
     ("question_delay_p50_ms", "question_delay", 50.0),
     ("question_delay_max_ms", "question_delay", 100.0),
     ("answer_delay_p50_ms", "answer_delay", 50.0),
@@ -47,6 +59,9 @@ pub struct Samples {
     /// Distributions of luma PSNR, by the name of the metric that is their 5th percentile.
     #[serde(default)]
     psnrs: BTreeMap<String, PsnrHistogram>,
+    /// Counts by the name of their metric.
+    #[serde(default)]
+    counts: BTreeMap<String, u64>,
 }
 
 impl Samples {
@@ -57,6 +72,10 @@ impl Samples {
 
     pub(crate) fn add_mean(&mut self, name: &str, mean: Mean) {
         self.means.entry(name.to_owned()).or_default().merge(mean);
+    }
+
+    pub(crate) fn add_count(&mut self, name: &str, count: u64) {
+        *self.counts.entry(name.to_owned()).or_default() += count;
     }
 
     pub(super) fn add_psnrs(&mut self, name: &str, histogram: &PsnrHistogram) {
@@ -74,6 +93,9 @@ impl Samples {
         for (name, histogram) in &other.psnrs {
             self.add_psnrs(name, histogram);
         }
+        for (name, &count) in &other.counts {
+            self.add_count(name, count);
+        }
         for (name, &mean) in &other.means {
             self.add_mean(name, mean);
         }
@@ -85,6 +107,9 @@ impl Samples {
         let mut metrics: Metrics = means
             .map(|(name, mean)| (name.clone(), mean.get_value()))
             .collect();
+        for (name, &count) in &self.counts {
+            metrics.insert(name.clone(), Some(count as f64));
+        }
         for (name, distribution, percent) in PERCENTILE_METRICS {
             if let Some(histogram) = self.durations_us.get(distribution) {
                 metrics.insert(name.to_owned(), histogram.get_percentile_ms(percent));

@@ -34,6 +34,9 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     evaluation.restart_gaps.add_samples(&mut samples);
     samples.merge(&evaluation.observations.transcoding_samples);
     samples.merge(&evaluation.recording_samples);
+    if let Some(reception) = &evaluation.outside_outage_reception {
+        samples.merge(&reception.to_outside_outage_samples());
+    }
     encoding::add_empty_samples(&mut samples);
     let mut content_samples = BTreeMap::<Content, Samples>::new();
     for (index, grant) in truth.grants.iter().enumerate() {
@@ -90,6 +93,7 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
         refused_actions: truth.run.refused_actions.clone(),
         tenures: list_holders(truth),
         faults: list_faults(truth),
+        lesson_outages: evaluation.lesson_outages,
         distributions: (samples.durations_us.iter())
             .map(|(name, histogram)| (name.clone(), summarize_histogram(histogram)))
             .collect(),

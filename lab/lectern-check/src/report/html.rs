@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart::{render_distribution, render_timeline};
+use super::outages::{COLUMN_TITLES, group_outages};
 use super::sources::SOURCE_METRIC_NAMES;
 use super::text::format_metric;
 use super::{FaultEntry, Metrics, RefusedAction, Report};
@@ -53,6 +54,7 @@ pub fn render_page(report: &Report) -> Markup {
                 @if !report.passed { (render_violations(report)) }
                 (render_tallies(report, "Promises", &report.promises))
                 @if !report.faults.is_empty() { (render_faults(&report.faults)) }
+                @if !report.lesson_outages.is_empty() { (render_outages(report)) }
                 (render_distributions(report))
                 @if !report.sources.is_empty() { (render_sources(report)) }
                 (render_tallies(report, "Validity of the evidence", &report.checks))
@@ -151,6 +153,20 @@ fn render_faults(faults: &[FaultEntry]) -> Markup {
                         td { (format!("{:.2} s", fault.start_s)) } td { (format!("{:.2} s", fault.end_s)) }
                         td { (fault.station) } td.text { (fault.description) }
                     }
+                }
+            } }
+        }
+    }
+}
+
+fn render_outages(report: &Report) -> Markup {
+    html! {
+        section {
+            h2 { "Repair of long outages" }
+            div.wide { table {
+                tr { th.text { "Cause" } @for title in COLUMN_TITLES { th { (title) } } }
+                @for group in group_outages(&report.lesson_outages) {
+                    tr { td.text { (group.cause) } @for cell in group.format_cells() { td { (cell) } } }
                 }
             } }
         }

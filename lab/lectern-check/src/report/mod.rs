@@ -4,6 +4,7 @@ mod build;
 mod chart;
 mod faults;
 mod html;
+mod outages;
 mod pool;
 mod sources;
 mod text;
@@ -18,11 +19,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::build::build_report;
 pub use self::faults::{FaultEntry, FaultKind};
+pub use self::outages::{OutageGroup, group_outages};
 pub use self::pool::{Pool, PooledRun};
 pub use self::sources::{Content, SourceSummary};
 pub use crate::metrics::Metrics;
 pub use crate::truth::RefusedAction;
-use crate::{CheckError, Samples, Tally, Violation};
+use crate::{CheckError, OutageEntry, Samples, Tally, Violation};
 
 /// The name of the JSON report in an output directory.
 pub const JSON_REPORT_FILE_NAME: &str = "report.json";
@@ -72,6 +74,9 @@ pub struct Report {
     pub tenures: Vec<HolderEntry>,
     /// The scripted faults, in time order.
     pub faults: Vec<FaultEntry>,
+    /// The long outages of recording stations, with their repair times.
+    #[serde(default)]
+    pub lesson_outages: Vec<OutageEntry>,
     /// The distributions behind the percentile metrics.
     pub distributions: BTreeMap<String, Distribution>,
     /// The samples that [`Pool`] combines.

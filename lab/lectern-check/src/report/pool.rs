@@ -6,6 +6,7 @@ use std::path::Path;
 
 use serde::Serialize;
 
+use super::outages::{OutageGroup, group_outages, write_outage_table};
 use super::text::{write_metrics, write_source_table};
 use super::{Content, Metrics, Report, round_metrics};
 use crate::metrics::Samples;
@@ -22,6 +23,8 @@ pub struct Pool {
     pub metrics: Metrics,
     /// The metrics of each pair of screen and camera content, and of each group, by label.
     pub sources: BTreeMap<String, Metrics>,
+    /// The repair times of the long outages of all runs.
+    pub lesson_outages: Vec<OutageGroup>,
 }
 
 /// One run of a [`Pool`].
@@ -70,6 +73,7 @@ impl Pool {
         });
         Self {
             sources: sources.collect(),
+            lesson_outages: group_outages(reports.iter().flat_map(|report| &report.lesson_outages)),
             passed: reports.iter().all(|report| report.passed),
             runs: runs.collect(),
             metrics: round_metrics(metrics),
@@ -112,7 +116,8 @@ impl fmt::Display for Pool {
             &format!("Metric over {} runs", self.runs.len()),
             &self.metrics,
         )?;
-        write_source_table(formatter, &Vec::from_iter(&self.sources))
+        write_source_table(formatter, &Vec::from_iter(&self.sources))?;
+        write_outage_table(formatter, &self.lesson_outages)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::outages::{group_outages, write_outage_table};
 use super::sources::SOURCE_METRIC_NAMES;
 use super::{Metrics, Report};
 
@@ -33,6 +34,7 @@ impl fmt::Display for Report {
             .iter()
             .map(|source| (source.content.to_string(), &source.metrics));
         write_source_table(formatter, &Vec::from_iter(columns))?;
+        write_outage_table(formatter, &group_outages(&self.lesson_outages))?;
         for name in &self.unexercised_promises {
             writeln!(
                 formatter,
@@ -101,7 +103,7 @@ pub(super) fn format_metric(name: &str, value: Option<f64>) -> String {
     let precision = match name.rsplit('_').next() {
         Some("count") => 0,
         Some("ms" | "kbps") => 1,
-        _ if name.starts_with("audio_loss") => 3,
+        _ if name.contains("audio_loss") || name.starts_with("lesson_") => 3,
         _ => 2,
     };
     value.map_or("–".to_owned(), |value| format!("{value:.precision$}"))

@@ -46,6 +46,7 @@ pub use self::studio::StudioStream;
 pub use self::traffic::GrantTraffic;
 pub use self::values::{ShownState, Value, ValueHistory};
 use crate::CheckError;
+use crate::terms::select_long_outages;
 use crate::time_set::{Span, TimeSet, intersect_spans};
 
 /// The longest time between the starts of two packets that collide.
@@ -72,6 +73,8 @@ pub struct Truth {
     pub values: Vec<ValueHistory>,
     /// The ends of seminars that are beyond doubt.
     pub ends: Vec<SeminarEnd>,
+    /// Whether weather caused a long outage. The media metrics include those.
+    pub has_long_fade: bool,
     unimpaired_link: Link,
 }
 
@@ -122,7 +125,11 @@ impl Truth {
             .values()
             .flat_map(|traffic| traffic.transmitting.iter())
             .collect();
+        let has_long_fade = (channel.links.values())
+            .flat_map(|link| [&link.downlink_fades, &link.uplink_fades])
+            .any(|fades| select_long_outages(fades).get_duration() > 0);
         let mut truth = Self {
+            has_long_fade,
             run,
             channel,
             senders,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lectern_trace::scenario::{Disk, GeneratedFile, ScreenContent, ScreenSettings};
 use lectern_trace::{
     CommandSummary, LinkFault, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord,
-    SECOND, StationIndex,
+    SECOND, StationIndex, StoredRange,
 };
 use lectern_types::{MediaKind, MediaSet};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub struct Run {
     /// The stations whose RTP output transcodes AV1.
     pub transcoding_stations: BTreeSet<StationIndex>,
     pub stored_files: Vec<StoredFile>,
+    /// What the disk of each recording process held at its end.
+    pub stored_lessons: BTreeMap<ProcessId, Vec<StoredRange>>,
     /// The largest error of a time measured across hosts, in a run on several.
     pub clock_error: Option<Micros>,
     handover_times: BTreeMap<(StationIndex, MediaKind), Vec<Micros>>,
@@ -153,8 +155,10 @@ impl Run {
             is_interrupted: logged_end.is_none(),
             ..Self::default()
         };
-        for record in records.into_iter().take_while(|record| record.time <= end) {
-            run.apply_event(record.time - origin, record.event);
+        for record in records {
+            if record.time <= end || matches!(record.event, RunnerEvent::StoredLesson(..)) {
+                run.apply_event(record.time - origin, record.event);
+            }
         }
         Ok(run)
     }
@@ -380,6 +384,9 @@ impl Run {
                 name,
                 file,
             }),
+            RunnerEvent::StoredLesson(process, ranges) => {
+                self.stored_lessons.insert(process, ranges);
+            }
             RunnerEvent::TranscodingOutput(station) => {
                 self.transcoding_stations.insert(station);
             }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lectern_trace::{
-    AnswersSummary, Digest, InputRecord, LogError, LogSource, Micros, RepliesSummary,
-    SeminarSummary, StationEvent, StationLogReader,
+    AnswersSummary, AppendedRecord, Digest, InputRecord, LogError, LogSource, Micros,
+    RepliesSummary, SeminarSummary, StationEvent, StationLogReader,
 };
 use lectern_types::{
     FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SpeakerAction,
@@ -57,6 +57,8 @@ pub struct Sender {
     pub skipped_times: [Vec<Micros>; MediaKind::ALL.len()],
     /// The accepted frames, until [`super::Source`] takes them.
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
+    /// The records that it appended to the lesson's logs.
+    pub appended_records: Vec<(Micros, AppendedRecord)>,
     studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     last_grant: Option<GrantId>,
     /// Whether the next input frame is AV1, by `MediaKind`.
@@ -213,6 +215,7 @@ impl Sender {
             StationEvent::Seminar(seminar) => self.seminar.set_value(time, *seminar),
             StationEvent::Replies(replies) => self.replies.set_value(time, *replies),
             StationEvent::Answers(answers) => self.answers.push((time, *answers)),
+            StationEvent::LessonRecord(record) => self.appended_records.push((time, *record)),
             StationEvent::CountdownExpired(action) => self.expired_countdowns.push((time, action)),
             _ => {}
         }

@@ -91,6 +91,10 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         (Check::FloorProgress, has_request),
         (Check::StateSync, has_source),
         (Check::PollTally, has_tally),
+        (
+            Check::LessonIntegrity,
+            has_source && !truth.run.stored_lessons.is_empty(),
+        ),
         (Check::ControlBudget, has_request || has_source),
     ];
     for (promise, _) in promises

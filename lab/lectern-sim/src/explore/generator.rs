@@ -386,7 +386,7 @@ impl Generator {
         self.choose_uniform(&names).to_owned().into()
     }
 
-    fn draw_link(&mut self) -> Link {
+    pub fn draw_link(&mut self) -> Link {
         self.choose_uniform(&[Link::Down, Link::Up, Link::Both])
     }
 

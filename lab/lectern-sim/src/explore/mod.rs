@@ -1,6 +1,7 @@
 //! Plays many scenarios, counts the failures of each check, and shrinks examples of them.
 
 mod generator;
+mod lesson;
 mod random;
 mod restarts;
 mod seminar;

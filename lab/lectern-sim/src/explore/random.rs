@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::generator::Generator;
+use super::lesson::add_lesson;
 use super::restarts::add_crash_loop;
 use super::seminar::add_seminar_events;
 use super::storage::{add_file_transfers, assign_disks};
@@ -52,6 +53,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     add_file_transfers(&mut generator);
     assign_disks(&mut generator);
     add_crash_loop(&mut generator);
+    add_lesson(&mut generator);
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }

@@ -2,12 +2,14 @@
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    FloorView, FrameIndex, GrantId, MediaKind, MediaSet, Pointer, QuestionId, SceneId,
+    FloorView, FrameIndex, GrantId, LogId, MediaKind, MediaSet, Pointer, QuestionId, SceneId,
     SpeakerAction,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AnswersSummary, Digest, Micros, RepliesSummary, SeminarSummary};
+use crate::{
+    AnswersSummary, AppendedRecord, Digest, HeldRange, Micros, RepliesSummary, SeminarSummary,
+};
 
 /// One entry of a station log.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -83,6 +85,10 @@ pub enum StationEvent {
     },
     /// The shown title or replies changed.
     Replies(Box<RepliesSummary>),
+    /// A recording speaker appended a record to one of its logs.
+    LessonRecord(Box<AppendedRecord>),
+    /// The station began to hold these parts of a log.
+    LessonRanges(LogId, Vec<HeldRange>),
 }
 
 /// The PSNR of a frame against its source picture.

@@ -1,14 +1,16 @@
 //! The writer that the daemon and the simulator share.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use lectern_types::{
-    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, PictureCodec,
-    Question, QuestionStatus, StateView,
+    Event, FrameIndex, GrantId, HolderState, InputFrame, LogChunk, LogId, MediaKind, OutputFrame,
+    PictureCodec, Question, QuestionStatus, StateView,
 };
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
+use crate::lesson::PendingRanges;
 use crate::{
     Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord, Psnr,
     RepliesSummary, SeminarSummary, StateSummary, StationEvent, hash_content, truncate_hash,
@@ -29,6 +31,7 @@ pub struct StationLogWriter<W> {
     state: StateView,
     /// Whether the last input frame was AV1, by `MediaKind`.
     is_av1: [bool; MediaKind::ALL.len()],
+    held_ranges: PendingRanges,
 }
 
 impl<W: Write> StationLogWriter<W> {
@@ -40,6 +43,7 @@ impl<W: Write> StationLogWriter<W> {
             positions: StreamPositions::default(),
             state: StateView::default(),
             is_av1: Default::default(),
+            held_ranges: PendingRanges::default(),
         }
     }
 
@@ -127,8 +131,22 @@ impl<W: Write> StationLogWriter<W> {
         );
     }
 
+    /// Records a captured `chunk` of the station's own log, before any packet carries it.
+    pub fn record_lesson_chunk(&mut self, now: Micros, chunk: &LogChunk) {
+        self.append(now, StationEvent::LessonRecord(Box::new(chunk.into())));
+        self.log.write_block();
+    }
+
+    /// Notes that the station has held `range` of `log` since `time`. The next heartbeat logs it.
+    pub fn record_lesson_range(&mut self, time: Micros, log: LogId, range: Range<u64>) {
+        self.held_ranges.add_range(time, log, range);
+    }
+
     /// Records that the process is running, and flushes. Returns the first I/O error so far.
     pub fn record_heartbeat(&mut self, now: Micros, local_drop_count: u64) -> io::Result<()> {
+        for (log, ranges) in self.held_ranges.take_ranges(now) {
+            self.append(now, StationEvent::LessonRanges(log, ranges));
+        }
         self.append(now, StationEvent::Heartbeat { local_drop_count });
         self.log.flush()
     }

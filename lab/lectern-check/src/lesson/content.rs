@@ -1,0 +1,135 @@
+//! All that speakers had on air, taken from their inputs, and what a disk lacks of it.
+
+use std::ops::Range;
+
+use lectern_trace::{Micros, SECOND};
+use lectern_types::MediaKind;
+
+use super::disk::DiskHistory;
+use super::logs::{Logs, RecordIndex};
+use crate::metrics::{Mean, Samples};
+use crate::terms::FRESHNESS_LIMIT;
+use crate::time_set::{FOREVER, TimeSet};
+use crate::truth::{Grant, GrantIndex, Source, Truth};
+
+/// The time before the end of the run or a speaker's death whose frames need not have arrived.
+const END_MARGIN: Micros = 2 * SECOND;
+
+/// A screen frame, with its record and the index in [`Content::screen_frames`] of its reference.
+struct ScreenFrame {
+    record: Option<RecordIndex>,
+    reference: Option<usize>,
+}
+
+/// What every station should have.
+#[derive(Default)]
+pub struct Content {
+    /// By `MediaKind`, the record of each frame, or `None` for one that is in no log.
+    frames: [Vec<Option<RecordIndex>>; MediaKind::ALL.len()],
+    screen_frames: Vec<ScreenFrame>,
+    /// The indices in `screen_frames` of the frames that show each page.
+    pages: Vec<Range<usize>>,
+}
+
+impl Content {
+    pub fn new(truth: &Truth, logs: &Logs) -> Self {
+        let mut content = Self::default();
+        for (grant_index, grant) in truth.grants.iter().enumerate() {
+            for source in &grant.sources {
+                let times = find_on_air_times(truth, grant, source.kind);
+                content.add_source(logs, grant_index, source, &times);
+            }
+        }
+        content
+    }
+
+    pub fn add_samples(&self, disk: &DiskHistory, samples: &mut Samples) {
+        let is_held =
+            |record: Option<_>| record.and_then(|index| disk.get_held_time(index)).is_some();
+        for (kind, records) in MediaKind::ALL.into_iter().zip(&self.frames) {
+            let missing = Mean::from_iter(records.iter().map(|&record| !is_held(record)));
+            let name = format!("lesson_{}_missing_percent", kind.as_str());
+            samples.add_mean(&name, missing.to_percent());
+        }
+        let mut is_decodable = Vec::<bool>::with_capacity(self.screen_frames.len());
+        for frame in &self.screen_frames {
+            let has_reference = frame
+                .reference
+                .is_none_or(|index| is_decodable.get(index) == Some(&true));
+            is_decodable.push(has_reference && is_held(frame.record));
+        }
+        let pages = self.pages.iter().cloned();
+        let missing_count = pages
+            .filter(|frames| !is_decodable[frames.clone()].contains(&true))
+            .count();
+        samples.add_count("lesson_page_missing_count", missing_count as u64);
+    }
+
+    fn add_source(&mut self, logs: &Logs, grant: GrantIndex, source: &Source, times: &TimeSet) {
+        let (kind, frames) = (source.kind, &source.frames);
+        let records = Vec::from_iter(frames.iter().map(|frame| {
+            let key = (grant, kind, frame.index.0);
+            logs.frame_records.get(&key).copied()
+        }));
+        if kind != MediaKind::Screen {
+            let captures = times.iter().flat_map(|span| source.find_captures(&span));
+            return self.frames[kind as usize].extend(captures.map(|time| {
+                let search = frames.binary_search_by_key(time, |frame| frame.capture_time);
+                records[search.ok()?]
+            }));
+        }
+        let first_index = self.screen_frames.len();
+        for (index, (frame, &record)) in frames.iter().zip(&records).enumerate() {
+            let reference_index = frame.index.0.wrapping_sub(frame.reference_distance.into());
+            let find_reference = || {
+                let earlier_frames = &frames[..self.screen_frames.len() - first_index];
+                let index = earlier_frames
+                    .iter()
+                    .rposition(|other| other.index.0 == reference_index);
+                index.map_or(usize::MAX, |index| first_index + index)
+            };
+            let reference = (frame.reference_distance > 0).then(find_reference);
+            self.screen_frames.push(ScreenFrame { record, reference });
+            // A page's preview only stands in for the full frame that comes with it.
+            let is_preview = frames.get(index + 1).is_some_and(|next| {
+                next.capture_time == frame.capture_time && next.reference_distance == 0
+            });
+            if times.contains(frame.input_time) && !is_preview {
+                self.frames[kind as usize].push(record);
+            }
+        }
+        self.add_pages(first_index, source, times);
+    }
+
+    /// A page is a picture of a screen that is not moving. One that no frame shows counts only if it
+    /// stayed for longer than a live screen may be stale.
+    fn add_pages(&mut self, first_index: usize, source: &Source, times: &TimeSet) {
+        let motion_times = source.find_motion_times();
+        let ends = source.capture_times.iter().skip(1).chain(&[FOREVER]);
+        for (&start, &end) in source.capture_times.iter().zip(ends) {
+            let [first, last] = [start, end]
+                .map(|time| (source.frames).partition_point(|frame| frame.capture_time < time));
+            let first = (first..last).find(|&index| !source.is_placeholder(&source.frames[index]));
+            let is_shown = match first {
+                Some(index) => times.contains(source.frames[index].input_time),
+                None => times.clip(&(start..end)).get_duration() > FRESHNESS_LIMIT,
+            };
+            if is_shown && !motion_times.contains(start) {
+                (self.pages).push(first_index + first.unwrap_or(last)..first_index + last);
+            }
+        }
+    }
+}
+
+/// Returns the instants at which the holder of `grant` had `kind` on air, whatever its links did.
+/// A speaker's death excuses its last moments, and the outage of its uplink in which it died.
+fn find_on_air_times(truth: &Truth, grant: &Grant, kind: MediaKind) -> TimeSet {
+    let holder = truth.get_holder(grant);
+    let mut end = holder.lifetime.end - END_MARGIN;
+    if holder.lifetime.end < truth.run.end {
+        let outages = &truth.get_link(holder.id.station).uplink_outages;
+        let outage = outages.find_overlapping(&(end..holder.lifetime.end)).next();
+        end = outage.map_or(end, |outage| outage.start - END_MARGIN);
+    }
+    holder.find_source_request_times(kind, &(grant.held.start..grant.held.end.min(end)))
+}
