@@ -189,6 +189,27 @@ fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
 }
 
 #[test]
+fn both_hosts_judge_the_questions_and_answers_of_the_other() {
+    let runs = play_on_two_hosts(
+        r#"duration_s = 26
+        station_count = 6
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = ["audio"] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 9, stations = 0, action = "open_poll" },
+          { at_s = 11, stations = "1-4", action = "answer_poll" },
+          { at_s = 12, stations = 5, action = "ask_question", bytes = 40 },
+          { at_s = 17, stations = "2,5", action = "kill", restart_after_s = 0, keep_disk = true },
+          { at_s = 21, stations = 0, action = "set_poll_phase", phase = "published" },
+        ]"#,
+    );
+    for run in runs {
+        assert!(run.read_metric("answer_delay_max_ms") > 270.0);
+        assert!(run.read_metric("question_delay_max_ms") > 270.0);
+    }
+}
+
+#[test]
 fn both_hosts_accept_that_a_holder_without_echoes_stops_its_video() {
     let runs = play_on_two_hosts(
         r#"duration_s = 24

@@ -1,4 +1,4 @@
-//! Adds the mirrored evidence of another host's speakers to this host's, on this host's clock.
+//! Adds the mirrored evidence of another host's transmitters to this host's, on this host's clock.
 
 use std::fs::File;
 use std::io::BufReader;
@@ -15,14 +15,14 @@ use crate::runner_log::RunnerLog;
 pub fn import_evidence(
     mirror_directory: &Path,
     output_directory: &Path,
-    speakers: &[usize],
+    transmitters: &[usize],
     log: &RunnerLog,
     convert_time: &dyn Fn(Micros) -> Micros,
 ) -> Result<()> {
     for record in LogSource::File(mirror_directory.join(RUNNER_LOG_FILE_NAME)).read_records()? {
         let RunnerRecord { time, event } = record?;
         if get_acting_station(&event)
-            .is_none_or(|station| speakers.binary_search(&(station as usize)).is_err())
+            .is_none_or(|station| transmitters.binary_search(&(station as usize)).is_err())
         {
             continue;
         }
@@ -45,12 +45,19 @@ pub fn import_evidence(
 
 fn get_acting_station(event: &RunnerEvent) -> Option<StationIndex> {
     match *event {
-        RunnerEvent::Spawn { process, .. } => Some(process.station),
+        RunnerEvent::Spawn { process, .. } | RunnerEvent::FrameSource { process, .. } => {
+            Some(process.station)
+        }
         RunnerEvent::Kill(station)
         | RunnerEvent::Pause(station)
         | RunnerEvent::Resume(station)
         | RunnerEvent::ScreenChange(station)
         | RunnerEvent::SkippedCameraPicture(station)
+        | RunnerEvent::SaveDisk(station)
+        | RunnerEvent::MountDisk(station, _)
+        | RunnerEvent::PageTurn { station, .. }
+        | RunnerEvent::PageTarget { station, .. }
+        | RunnerEvent::Handover { station, .. }
         | RunnerEvent::SetCamera { station, .. }
         | RunnerEvent::UnexpectedExit { station, .. }
         | RunnerEvent::Command { station, .. }

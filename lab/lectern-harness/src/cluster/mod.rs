@@ -1,7 +1,8 @@
 //! Coordinates the hosts that share one scenario, through the messages of the bus's hub.
 //!
-//! A host judges its own stations, for which it also needs the evidence of every speaker: a station
-//! that ever requests the floor. Hosts therefore mirror that evidence to each other during the run.
+//! A host judges its own stations, for which it also needs the evidence of every station that
+//! transmits. Hosts mirror the logs of slot holders to each other during the run. Of the many
+//! stations that only ask or answer, they send a summary at the end.
 
 mod clock;
 mod import;
@@ -85,7 +86,8 @@ pub struct Cluster<'a> {
     config: &'a RunConfig,
     share: &'a HostShare,
     bus: &'a Bus,
-    speakers: StationSet,
+    transmitters: StationSet,
+    slot_holders: StationSet,
     scenario_hash: u32,
     /// By first station index.
     hosts: BTreeMap<usize, Host>,
@@ -103,7 +105,8 @@ impl<'a> Cluster<'a> {
             config,
             share,
             bus,
-            speakers: config.scenario.find_speakers(),
+            transmitters: config.scenario.find_transmitters(),
+            slot_holders: config.scenario.find_slot_holders(),
             scenario_hash,
             hosts: BTreeMap::new(),
             ready_hub_time: Micros::MIN,
@@ -135,26 +138,33 @@ impl<'a> Cluster<'a> {
         Ok(self.ready_hub_time + START_DELAY - self.get_relay_status().hub_clock_offset)
     }
 
-    /// Sends the new evidence of the local speakers and stores that of the others.
+    /// Sends the new evidence of the local slot holders and stores that of the others.
     pub fn exchange_evidence(&mut self) -> Result<()> {
-        let speakers = self.list_speakers(&self.share.stations);
-        for chunk in self
-            .tail
-            .read_chunks(&self.config.output_directory, &speakers)?
-        {
-            self.publish_message(Message::Chunk(chunk))?;
+        let mut stations = self.list_transmitters(&self.share.stations);
+        if !stations.is_empty() {
+            stations.retain(|index| self.slot_holders.contains(index));
+            for chunk in (self.tail).read_chunks(&self.config.output_directory, &stations)? {
+                self.publish_message(Message::Chunk(chunk))?;
+            }
         }
         self.receive_messages()
     }
 
-    /// Completes the exchange after the local stations have exited, and imports the remote speakers.
+    /// Completes the exchange after the local stations have exited, and imports the remote transmitters.
     pub fn finish_exchange(mut self, log: &RunnerLog) -> Result<()> {
         log.flush()?;
         self.exchange_evidence()?;
+        for index in self.list_transmitters(&self.share.stations) {
+            if !self.slot_holders.contains(&index) {
+                for chunk in mirror::summarize_logs(&self.config.output_directory, index)? {
+                    self.publish_message(Message::Chunk(chunk))?;
+                }
+            }
+        }
         self.publish_message(Message::Reach(Phase::Sent))?;
         let is_received = self.wait_until(COMPLETION_TIMEOUT, |cluster| {
             cluster.hosts.values().all(|host| {
-                host.phase >= Phase::Sent || cluster.list_speakers(&host.stations).is_empty()
+                host.phase >= Phase::Sent || cluster.list_transmitters(&host.stations).is_empty()
             })
         })?;
         self.publish_message(Message::Reach(Phase::Complete))?;
@@ -169,12 +179,12 @@ impl<'a> Cluster<'a> {
         std::thread::sleep(POLL_INTERVAL * 4);
         ensure!(
             is_received,
-            "a host with a speaker was unreachable for {COMPLETION_TIMEOUT:?} after the end, so the evidence is incomplete"
+            "a host with a transmitting station was unreachable for {COMPLETION_TIMEOUT:?} after the end, so the evidence is incomplete"
         );
-        self.import_speakers(log)
+        self.import_transmitters(log)
     }
 
-    fn import_speakers(&self, log: &RunnerLog) -> Result<()> {
+    fn import_transmitters(&self, log: &RunnerLog) -> Result<()> {
         let local_clock = &self.hosts[&self.share.stations.start].clock;
         let mut max_remote_error = 0;
         for host in self
@@ -182,14 +192,14 @@ impl<'a> Cluster<'a> {
             .values()
             .filter(|host| host.stations != self.share.stations)
         {
-            let speakers = self.list_speakers(&host.stations);
-            if !speakers.is_empty() {
+            let transmitters = self.list_transmitters(&host.stations);
+            if !transmitters.is_empty() {
                 let convert_time = |time| local_clock.to_local_time(host.clock.to_hub_time(time));
                 let mirror_directory = self.get_mirror_directory(&host.stations);
                 import::import_evidence(
                     &mirror_directory,
                     &self.config.output_directory,
-                    &speakers,
+                    &transmitters,
                     log,
                     &convert_time,
                 )?;
@@ -204,8 +214,8 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    fn list_speakers(&self, stations: &Range<usize>) -> Vec<usize> {
-        self.speakers
+    fn list_transmitters(&self, stations: &Range<usize>) -> Vec<usize> {
+        self.transmitters
             .iter()
             .copied()
             .filter(|index| stations.contains(index))

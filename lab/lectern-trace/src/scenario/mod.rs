@@ -167,6 +167,32 @@ impl Scenario {
             .collect()
     }
 
+    /// Returns the stations whose user ever makes them transmit, if only to answer a poll.
+    pub fn find_transmitters(&self) -> StationSet {
+        let events = self
+            .events
+            .iter()
+            .filter(|event| event.action.requires_uplink());
+        (events.flat_map(|event| event.stations.iter().copied()))
+            .filter(|&index| !self.stations.is_receive_only(index))
+            .collect()
+    }
+
+    /// Returns the stations that may ever hold a slot for media or for a file.
+    pub fn find_slot_holders(&self) -> StationSet {
+        let events = self.events.iter().filter(|event| {
+            matches!(
+                event.action,
+                Action::RequestFloor { .. }
+                    | Action::SendFile { .. }
+                    | Action::Seminar(SeminarAction::AcceptCall)
+            )
+        });
+        events
+            .flat_map(|event| event.stations.iter().copied())
+            .collect()
+    }
+
     /// Returns TOML text that [`Scenario::parse`] reads back as an equal value.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every scenario field has a TOML representation")
