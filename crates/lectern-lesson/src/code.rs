@@ -31,6 +31,10 @@ pub(crate) struct LogSelection<'a> {
     density: u64,
     round_number: u32,
     log_key: u64,
+    round_key: u64,
+    column_count_log2: u32,
+    /// The column of the first symbol. It spreads short logs over all columns.
+    shift: u64,
 }
 
 impl Round {
@@ -40,13 +44,18 @@ impl Round {
         logs.map(|(index, window_log)| {
             let turn = window_log.turn;
             let growth_bytes = self.growth_bytes.get(index).copied().unwrap_or(0);
+            let log_key = mix_bits(turn.grant.nonce.wrapping_add(turn.epoch.into()));
+            let column_count = get_column_count(self.window.layer);
             LogSelection {
                 log: turn.get_log(self.window.layer),
                 window_log,
                 end_offset: window_log.get_extent().end + u64::from(growth_bytes),
                 density: self.window.density.into(),
                 round_number: self.number,
-                log_key: mix_bits(turn.grant.nonce.wrapping_add(turn.epoch.into())),
+                log_key,
+                round_key: mix_bits(log_key ^ u64::from(self.number)),
+                column_count_log2: column_count.ilog2(),
+                shift: log_key & u64::from(column_count - 1),
             }
         })
     }
@@ -59,22 +68,23 @@ impl LogSelection<'_> {
     }
 
     /// Returns the coefficient of the bytes of one symbol from `offset` on. It is not 0.
+    #[inline]
     pub fn get_coefficient(&self, offset: u64) -> u8 {
-        let round_key = mix_bits(self.log_key ^ u64::from(self.round_number));
-        1 + (((mix_bits(round_key ^ offset) >> 32) * 255) >> 32) as u8
+        1 + (((mix_bits(self.round_key ^ offset) >> 32) * 255) >> 32) as u8
     }
 
     /// Returns the column of the symbol that has the byte at `offset`.
     pub fn get_column(&self, offset: u64) -> u8 {
-        ((offset / SYMBOL_LENGTH + self.get_shift()) % self.get_column_count()) as u8
+        ((offset / SYMBOL_LENGTH + self.shift) & ((1 << self.column_count_log2) - 1)) as u8
     }
 
     /// Iterates over the nonempty ranges of the window that are in `columns` of the selected rows.
+    #[inline]
     pub fn iter_ranges(&self, columns: Range<u8>) -> impl Iterator<Item = Range<u64>> {
         self.iter_rows().flat_map(move |row| {
             let get_offset = |column: u8| {
-                let cell = row * self.get_column_count() + u64::from(column);
-                cell.saturating_sub(self.get_shift()) * SYMBOL_LENGTH
+                let cell = (row << self.column_count_log2) + u64::from(column);
+                cell.saturating_sub(self.shift) * SYMBOL_LENGTH
             };
             self.clip_to_spans(get_offset(columns.start)..get_offset(columns.end))
         })
@@ -82,19 +92,21 @@ impl LogSelection<'_> {
 
     /// Splits the rows into aligned blocks whose size grows with their age, and takes one from each.
     /// A block of `size` rows yields each of them once in `size` rounds.
+    #[inline]
     fn iter_rows(&self) -> impl Iterator<Item = u64> {
-        let get_row =
-            |offset: u64| (offset / SYMBOL_LENGTH + self.get_shift()) / self.get_column_count();
+        let get_row = |offset: u64| (offset / SYMBOL_LENGTH + self.shift) >> self.column_count_log2;
         let first_row = get_row(self.window_log.get_extent().start);
         let end_row = get_row(self.end_offset - 1) + 1;
-        let mut next_end = end_row;
+        let (mut next_end, mut size_log2) = (end_row, 0u32);
         let blocks = std::iter::from_fn(move || {
             let block_end = next_end;
             if block_end <= first_row {
                 return None;
             }
             let age = u64::from(self.window_log.age_row_count) + end_row - block_end;
-            let size_log2 = (age / self.density).max(1).ilog2();
+            while age >> (size_log2 + 1) >= self.density {
+                size_log2 += 1;
+            }
             let mask = (1 << size_log2) - 1;
             next_end = (block_end - 1) & !mask;
             let round = u64::from(self.round_number);
@@ -106,6 +118,7 @@ impl LogSelection<'_> {
         blocks.flatten()
     }
 
+    #[inline]
     fn clip_to_spans(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let spans = &self.window_log.spans;
         let last_index = spans.len() - 1;
@@ -120,15 +133,6 @@ impl LogSelection<'_> {
                 spans[index].start.max(range.start)..end.min(range.end)
             })
             .filter(|range| !range.is_empty())
-    }
-
-    fn get_column_count(&self) -> u64 {
-        get_column_count(self.log.layer).into()
-    }
-
-    /// The column of the first symbol. It spreads short logs over all columns.
-    fn get_shift(&self) -> u64 {
-        self.log_key % self.get_column_count()
     }
 }
 
@@ -146,6 +150,7 @@ pub(crate) fn split_symbols(range: Range<u64>) -> impl Iterator<Item = Range<u64
 }
 
 /// The output function of SplitMix64.
+#[inline]
 pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);

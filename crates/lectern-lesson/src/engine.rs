@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::decoder::Decoder;
 use crate::duty::Duties;
 use crate::logs::Logs;
+use crate::scrubber::Scrubber;
 use crate::sender::Sender;
 use crate::turn::contains_range;
 use crate::verifier::verify_live_part;
@@ -61,7 +62,7 @@ pub struct EngineStatistics {
     pub live_bytes: u64,
     /// The bytes that became held by repair.
     pub repaired_bytes: u64,
-    /// The solved bytes that failed verification.
+    /// The solved or reread bytes that failed verification.
     pub rejected_bytes: u64,
     /// The equations that arrived.
     pub received_equation_count: u64,
@@ -94,6 +95,7 @@ pub struct LessonEngine<S> {
     duties: Duties,
     decoder: Decoder,
     sender: Sender,
+    scrubber: Scrubber,
 }
 
 impl<S: LessonStorage> LessonEngine<S> {
@@ -105,6 +107,7 @@ impl<S: LessonStorage> LessonEngine<S> {
             duties: Duties::default(),
             decoder: Decoder::default(),
             sender: Sender::new(settings.seed),
+            scrubber: Scrubber::default(),
         }
     }
 
@@ -204,7 +207,8 @@ impl<S: LessonStorage> LessonEngine<S> {
                 (self.decoder).handle_equation(now, &mut self.logs, &equation, body);
             }
             Ok(RepairBody::Window(window)) => {
-                self.handle_window(unix_ms, get_window_id(body), window)
+                (self.scrubber).handle_window(now, &window, self.logs.statistics.rejected_bytes);
+                self.handle_window(unix_ms, get_window_id(body), window);
             }
             Ok(RepairBody::Catalog(catalog)) => self.handle_catalog(unix_ms, &catalog),
             Err(ParseError::Unsupported(_)) => {}
@@ -257,10 +261,11 @@ impl<S: LessonStorage> LessonEngine<S> {
         }
     }
 
-    /// Decodes for a few milliseconds, with at most 64 storage operations or one read of 1.5 MiB.
+    /// Decodes or verifies for a few milliseconds, with at most 64 small storage operations or
+    /// 1.5 MiB of reads.
     /// Returns `false` if there was nothing to do.
     pub fn run_step(&mut self) -> bool {
-        self.decoder.run_step(&mut self.logs)
+        self.decoder.run_step(&mut self.logs) || self.scrubber.run_step(&mut self.logs)
     }
 
     /// Returns the next records that became held.
@@ -273,6 +278,7 @@ impl<S: LessonStorage> LessonEngine<S> {
     pub fn build_packet(&mut self, now: LocalTime, scope: RepairScope) -> Option<Vec<u8>> {
         let body = (self.sender).build_packet(now, &mut self.logs, scope, &self.settings)?;
         self.logs.statistics.sent_packet_count += 1;
+        (self.scrubber).handle_sent_bytes(body.len(), self.sender.iter_windows());
         Some(body)
     }
 
@@ -280,7 +286,7 @@ impl<S: LessonStorage> LessonEngine<S> {
     /// held since the turn's last commit is a gap again.
     pub fn commit(&mut self) {
         self.logs.commit();
-        self.decoder.verifier.resume_deferred();
+        self.decoder.verifier.review_fragments(&mut self.logs);
     }
 
     /// Returns what this station holds and lacks of the turn `id`.

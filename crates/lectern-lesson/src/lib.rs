@@ -10,6 +10,7 @@ mod duty;
 mod engine;
 mod logs;
 mod memory_storage;
+mod scrubber;
 mod sender;
 mod storage;
 mod turn;

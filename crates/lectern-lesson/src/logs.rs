@@ -9,7 +9,7 @@ use lectern_types::{Layer, LogId, TurnId};
 use lectern_wire::lesson::record::Record;
 
 use crate::turn::count_bytes;
-use crate::{EngineStatistics, LessonStorage, LogState, RangeSet, TurnState};
+use crate::{EngineStatistics, LessonStorage, LogState, RangeSet, Symbol, TurnState};
 
 /// Bounds the turns that packets can announce without delivering a byte. The oldest is forgotten.
 const MAX_EMPTY_TURN_COUNT: usize = 4096;
@@ -60,6 +60,8 @@ pub(crate) struct Logs<S> {
     pub fill_count: u64,
     /// Counts the removals of known bytes, each of which outdates what was derived from them.
     pub removal_count: u64,
+    /// Counts those of them that removed held bytes.
+    pub held_removal_count: u64,
     turns: BTreeMap<TurnId, Turn>,
     changed_turns: BTreeSet<TurnId>,
     removed_turns: BTreeSet<TurnId>,
@@ -74,6 +76,7 @@ impl<S: LessonStorage> Logs<S> {
             changes: VecDeque::new(),
             fill_count: 0,
             removal_count: 0,
+            held_removal_count: 0,
             turns: BTreeMap::new(),
             changed_turns: BTreeSet::new(),
             removed_turns: BTreeSet::new(),
@@ -125,10 +128,15 @@ impl<S: LessonStorage> Logs<S> {
         }
     }
 
-    /// Iterates over the turns that this station may repair, which are those with a known time.
-    pub fn iter_dated_turns(&self) -> impl Iterator<Item = &TurnState> {
-        let turns = self.turns.values().filter(|turn| !turn.is_undated);
-        turns.map(|turn| &turn.state)
+    /// Returns whether the times of the turn `id` are more than a guess.
+    pub fn is_dated(&self, id: TurnId) -> bool {
+        self.turns.get(&id).is_some_and(|turn| !turn.is_undated)
+    }
+
+    /// Iterates over the turns that this station can describe or has bytes of.
+    pub fn iter_repairable_turns(&self) -> impl Iterator<Item = &TurnState> {
+        let turns = self.turns.values();
+        (turns.filter(|turn| !turn.is_undated || !turn.state.is_empty())).map(|turn| &turn.state)
     }
 
     pub fn remove_turn(&mut self, id: TurnId) {
@@ -141,6 +149,7 @@ impl<S: LessonStorage> Logs<S> {
         self.changed_turns.remove(&id);
         self.changes.retain(|change| change.log.turn != id);
         self.removal_count += 1;
+        self.held_removal_count += 1;
     }
 
     pub fn iter_turns(&self) -> impl Iterator<Item = &TurnState> {
@@ -158,6 +167,15 @@ impl<S: LessonStorage> Logs<S> {
     /// Returns the written bytes of `log`, verified or not.
     pub fn get_known(&self, log: LogId) -> Option<&RangeSet> {
         Some(&self.turns.get(&log.turn)?.known[log.layer as usize])
+    }
+
+    /// Iterates over the logs that have written bytes which are not held.
+    pub fn iter_unverified_logs(&self) -> impl Iterator<Item = LogId> {
+        self.turns.values().flat_map(|turn| {
+            let is_unverified =
+                |&layer: &Layer| turn.known[layer as usize] != turn.state.get_log(layer).held;
+            (Layer::ALL.into_iter().filter(is_unverified)).map(|layer| turn.state.id.get_log(layer))
+        })
     }
 
     /// Calls `update`, which returns whether it changed the turn, if the turn `id` exists.
@@ -193,6 +211,14 @@ impl<S: LessonStorage> Logs<S> {
         self.statistics.read_bytes += buffer.len() as u64;
         self.statistics.read_count += 1;
         let result = self.storage.read_log(log, offset, buffer);
+        self.check_result(result).is_some()
+    }
+
+    /// Fills `symbol` with the value of the equation `index`. Returns whether that succeeded.
+    pub fn read_equation(&mut self, index: u32, symbol: &mut Symbol) -> bool {
+        self.statistics.read_bytes += symbol.len() as u64;
+        self.statistics.read_count += 1;
+        let result = self.storage.read_equation(index, symbol);
         self.check_result(result).is_some()
     }
 
@@ -264,6 +290,7 @@ impl<S: LessonStorage> Logs<S> {
         let held = &mut turn.state.logs[log.layer as usize].held;
         if held.overlaps(&range) {
             held.remove(range.clone());
+            self.held_removal_count += 1;
             self.changed_turns.insert(log.turn);
         }
         turn.known[log.layer as usize].remove(range);

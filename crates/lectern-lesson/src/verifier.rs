@@ -1,6 +1,6 @@
 //! Finds whole records with valid checksums among solved bytes, and makes them held.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,8 +12,9 @@ use lectern_wire::lesson::repair::get_row_bytes;
 use crate::logs::Logs;
 use crate::{HeldSource, LessonStorage, RangeSet, SYMBOL_BYTES};
 
-/// One step examines the records that start within this many bytes.
-const STEP_BYTES: usize = 1 << 19;
+/// One step ends once it has examined this many bytes.
+const STEP_BYTES: usize = 1 << 18;
+const BUFFER_BYTES: usize = STEP_BYTES + MAX_RECORD_BYTES;
 /// A search skips other record types, which makes it 16 times faster.
 const MAX_SEARCHED_TYPE: u8 = 15;
 
@@ -29,10 +30,17 @@ struct Fragment {
 impl Fragment {
     fn find<S: LessonStorage>(logs: &Logs<S>, log: LogId, offsets: Range<u64>) -> Option<Self> {
         let (state, known) = (logs.get_log(log)?, logs.get_known(log)?);
-        let range = known.overlapping(&offsets).find_map(|known_range| {
-            let mut gaps = state.held.gaps(known_range);
-            gaps.find(|gap| gap.end > offsets.start && gap.start < offsets.end)
+        let (known_range, gap) = known.overlapping(&offsets).find_map(|known_range| {
+            let common = known_range.start.max(offsets.start)..known_range.end.min(offsets.end);
+            Some((known_range, state.held.gaps(&common).next()?))
         })?;
+        let held_before = state
+            .held
+            .overlapping(known_range.start..gap.end)
+            .next_back();
+        let held_after = state.held.overlapping(gap.start..known_range.end).next();
+        let range = held_before.map_or(known_range.start, |held| held.end)
+            ..held_after.map_or(known_range.end, |held| held.start);
         Some(Self {
             is_start_exact: range.start == 0 || state.held.contains(&(range.start - 1)),
             is_end_exact: state.held.contains(&range.end)
@@ -44,7 +52,6 @@ impl Fragment {
     /// Returns whether the fragment is only some columns of a row, whose others are likely to follow.
     fn is_part_of_row(&self, layer: Layer) -> bool {
         let Range { start, end } = self.range;
-        let is_aligned = |offset: u64| offset.is_multiple_of(SYMBOL_BYTES as u64);
         !self.is_start_exact
             && is_aligned(start)
             && is_aligned(end)
@@ -52,15 +59,21 @@ impl Fragment {
     }
 }
 
+fn is_aligned(offset: u64) -> bool {
+    offset.is_multiple_of(SYMBOL_BYTES as u64)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Verifier {
     /// The written bytes whose fragments have not been examined since.
     pending: BTreeMap<LogId, RangeSet>,
-    /// Parts of rows. Searching them after each column would read a gap 60 times.
-    deferred: BTreeMap<LogId, RangeSet>,
-    /// Whether bytes were added since the last call of [`Self::resume_deferred`].
+    /// The log, start and end of each fragment at the last review.
+    reviewed: BTreeSet<(LogId, u64, u64)>,
+    /// The rejected bytes at the last review.
+    rejected_bytes: u64,
+    /// Whether bytes were added since the last call of [`Self::review_fragments`].
     is_progressing: bool,
-    /// Whether `pending` has the deferred bytes.
+    /// Whether parts of rows are searched too. Doing so after each column would read a gap 60 times.
     is_thorough: bool,
     /// Where the search of a long fragment continues.
     search_position: Option<(LogId, u64)>,
@@ -74,15 +87,36 @@ impl Verifier {
         self.is_thorough = false;
     }
 
-    /// Schedules the parts of rows if nothing was solved since the last call.
-    pub fn resume_deferred(&mut self) {
-        if std::mem::take(&mut self.is_progressing) {
+    /// Ensures that no byte stays written but unverified by chance, where it could be wrong and spoil
+    /// other solutions. Call it every few seconds.
+    pub fn review_fragments<S: LessonStorage>(&mut self, logs: &mut Logs<S>) {
+        let rejected_bytes = logs.statistics.rejected_bytes;
+        let is_examined = self.pending.is_empty();
+        let has_failed = is_examined
+            && std::mem::replace(&mut self.rejected_bytes, rejected_bytes) != rejected_bytes;
+        if std::mem::take(&mut self.is_progressing) && !has_failed {
             return;
         }
-        for (log, ranges) in std::mem::take(&mut self.deferred) {
-            self.pending.entry(log).or_default().extend(ranges);
-            self.is_thorough = true;
+        let previous = std::mem::take(&mut self.reviewed);
+        for log in logs.iter_unverified_logs().collect::<Vec<_>>() {
+            let mut offset = 0;
+            while let Some(fragment) = Fragment::find(logs, log, offset..u64::MAX) {
+                let key = (log, fragment.range.start, fragment.range.end);
+                let is_unchanged = is_examined && previous.contains(&key);
+                offset = fragment.range.end;
+                // A sender's span starts inside a symbol only with a record, which would be held now.
+                let is_suspect = is_unchanged && !fragment.is_start_exact && !is_aligned(key.1);
+                if has_failed || is_suspect {
+                    logs.discard_range(log, fragment.range);
+                    continue;
+                }
+                if !is_unchanged || fragment.is_start_exact && fragment.is_end_exact {
+                    self.pending.entry(log).or_default().insert(fragment.range);
+                }
+                self.reviewed.insert(key);
+            }
         }
+        self.is_thorough = true;
     }
 
     /// Examines some pending bytes of `layer`. Returns whether there were any.
@@ -102,7 +136,6 @@ impl Verifier {
             };
             pending.remove(0..fragment.range.end);
             if !self.is_thorough && fragment.is_part_of_row(layer) {
-                self.deferred.entry(log).or_default().insert(fragment.range);
                 continue;
             }
             if let Some((_, position)) = (self.search_position)
@@ -111,7 +144,7 @@ impl Verifier {
                 fragment.is_start_exact &= position == fragment.range.start;
                 fragment.range.start = position;
             }
-            let position = examine_fragment(logs, log, &fragment, HeldSource::Repaired);
+            let position = examine_written(logs, log, &fragment, HeldSource::Repaired);
             examined_bytes += position - fragment.range.start;
             if position < fragment.range.end {
                 pending.insert(position..fragment.range.end);
@@ -133,54 +166,102 @@ pub(crate) fn verify_live_part<S: LessonStorage>(
     source: HeldSource,
 ) {
     if let Some(fragment) = Fragment::find(logs, log, range) {
-        examine_fragment(logs, log, &fragment, source);
+        examine_written(logs, log, &fragment, source);
     }
 }
 
-/// Holds the valid records that start in the first [`STEP_BYTES`] of `fragment`, and discards the
-/// bytes that must be wrong. Returns the offset of the first byte that it has not examined.
-fn examine_fragment<S: LessonStorage>(
+/// Discards the damaged ones among the first held records of `log` from the record at `offset` on.
+/// Returns the offsets that it has checked, or `None` if nothing more is held.
+pub(crate) fn verify_held_records<S: LessonStorage>(
+    logs: &mut Logs<S>,
+    log: LogId,
+    offset: u64,
+) -> Option<Range<u64>> {
+    let held = logs
+        .get_log(log)?
+        .held
+        .overlapping(offset..u64::MAX)
+        .next()?;
+    let fragment = Fragment {
+        range: held.start.max(offset)..held.end,
+        is_start_exact: true,
+        is_end_exact: true,
+    };
+    let rejected_bytes = logs.statistics.rejected_bytes;
+    // An error may be transient, and these bytes may be the only copy, so they stay.
+    let end = examine_fragment(logs, log, &fragment, None).unwrap_or(fragment.range.end);
+    // After damage `end` may be inside a record, so the next call starts at the same offset.
+    let start = fragment.range.start;
+    Some(
+        start..if logs.statistics.rejected_bytes == rejected_bytes {
+            end
+        } else {
+            start
+        },
+    )
+}
+
+/// Like [`examine_fragment`] for bytes that are not held, which are dropped if they cannot be read.
+fn examine_written<S: LessonStorage>(
     logs: &mut Logs<S>,
     log: LogId,
     fragment: &Fragment,
     source: HeldSource,
 ) -> u64 {
+    examine_fragment(logs, log, fragment, Some(source)).unwrap_or_else(|| {
+        let end = (fragment.range.end).min(fragment.range.start + BUFFER_BYTES as u64);
+        logs.discard_range(log, fragment.range.start..end);
+        end
+    })
+}
+
+/// Verifies the records at the start of `fragment`, holds them if they have a `source`, and discards
+/// the bytes that must be wrong. Returns the offset at which to continue, or `None` if the read failed.
+fn examine_fragment<S: LessonStorage>(
+    logs: &mut Logs<S>,
+    log: LogId,
+    fragment: &Fragment,
+    source: Option<HeldSource>,
+) -> Option<u64> {
     let Range { start, end } = fragment.range;
-    let mut buffer = vec![0; (end - start).min((STEP_BYTES + MAX_RECORD_BYTES) as u64) as usize];
-    if !logs.read(log, start, &mut buffer) {
-        logs.discard_range(log, start..start + buffer.len() as u64);
-        return start + buffer.len() as u64;
-    }
+    let mut buffer = vec![0; (end - start).min(BUFFER_BYTES as u64) as usize];
+    logs.read(log, start, &mut buffer).then_some(())?;
     let buffer = Bytes::from(buffer);
-    // The last step takes the whole buffer, so that nothing is read a third time.
-    let is_last_step = start + buffer.len() as u64 == end;
-    let step_end = if is_last_step {
-        buffer.len()
-    } else {
-        STEP_BYTES
+    // Every record that starts before this index ends in the buffer, or after the fragment.
+    let search_end = match start + buffer.len() as u64 == end {
+        true => buffer.len(),
+        false => BUFFER_BYTES - MAX_RECORD_BYTES,
     };
     let verify_at = |index: usize| Record::verify(log, start + index as u64, &buffer[index..]);
     let (mut index, mut is_boundary) = (0, fragment.is_start_exact);
-    while index < step_end {
+    while index < buffer.len() {
         let offset = start + index as u64;
         match verify_at(index) {
             Ok(length) => {
-                logs.hold_record(log, offset, &buffer.slice(index..index + length), source);
+                if let Some(source) = source {
+                    logs.hold_record(log, offset, &buffer.slice(index..index + length), source);
+                }
                 (index, is_boundary) = (index + length, true);
             }
-            Err(ParseError::Truncated) if is_boundary && !fragment.is_end_exact => return end,
+            Err(_) if index >= search_end => break,
+            Err(ParseError::Truncated) if is_boundary && !fragment.is_end_exact => {
+                return Some(end);
+            }
             Err(_) => {
                 let is_record_start =
                     |&index: &usize| buffer[index] <= MAX_SEARCHED_TYPE && verify_at(index).is_ok();
-                index = (index + 1..step_end)
+                index = (index + 1..search_end)
                     .find(is_record_start)
-                    .unwrap_or(step_end);
+                    .unwrap_or(search_end);
                 if is_boundary {
                     logs.statistics.rejected_bytes += start + index as u64 - offset;
                     logs.discard_range(log, offset..start + index as u64);
                 }
+                if index == search_end {
+                    break;
+                }
             }
         }
     }
-    start + index as u64
+    Some(start + index as u64)
 }

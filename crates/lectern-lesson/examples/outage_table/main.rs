@@ -36,6 +36,12 @@ enum Case {
     Film,
     /// Deck and camera, with only the presenter's share of its slot.
     Presenter,
+    /// Film and camera, with only the presenter's share.
+    FilmPresenter,
+    /// Film and camera in H.264 at the full rates, with a repairer.
+    H264,
+    /// A deck and four speakers, with a repairer.
+    Panel,
 }
 
 #[derive(Parser)]
@@ -62,6 +68,7 @@ struct Arguments {
 
 /// The rates of a case in kbit/s, and its targets as a constant in seconds and a factor of the outage.
 struct Workload {
+    speaker_count: usize,
     screen_kbps: u32,
     camera_kbps: u32,
     repair_kbps: i64,
@@ -76,8 +83,13 @@ impl Case {
             Self::Film => (900, 650, 4935, (2.0, 0.2), (5.0, 0.55)),
             // The encoders follow the smaller share of the slot.
             Self::Presenter => (0, 480, 1000, (4.0, 0.35), (10.0, 1.0)),
+            // These take 10 s plus 1.5 times the limit, and promise no earlier sound.
+            Self::FilmPresenter => (670, 480, 1000, (10.0, 2.16), (10.0, 2.16)),
+            Self::H264 => (2000, 1500, 4935, (10.0, 1.26), (10.0, 1.26)),
+            Self::Panel => (0, 650, 4935, (10.0, 1.03), (10.0, 1.03)),
         };
         Workload {
+            speaker_count: if matches!(self, Self::Panel) { 4 } else { 1 },
             screen_kbps,
             camera_kbps,
             repair_kbps,
@@ -116,7 +128,13 @@ impl<'a> Benchmark<'a> {
             screen_kbps: workload.screen_kbps,
             camera_kbps: workload.camera_kbps,
         };
-        let lesson = Lesson::generate(arguments.seed, &[plan]);
+        let guest_plan = TurnPlan {
+            page_bytes: 0,
+            ..plan.clone()
+        };
+        let mut plans = vec![plan];
+        plans.resize(workload.speaker_count, guest_plan);
+        let lesson = Lesson::generate(arguments.seed, &plans);
         let settings = EngineSettings {
             density: arguments.density,
             ..EngineSettings::new(arguments.seed, 0)

@@ -47,9 +47,8 @@ impl LessonStorage for CheckedStorage<'_> {
         Ok(())
     }
 
-    fn clear_equations(&mut self) {
-        crate::meter::exclude_allocations(|| self.equations.clear());
-    }
+    /// Freeing them would be measured as a step of the engine.
+    fn clear_equations(&mut self) {}
 
     fn commit_turn(&mut self, _: &TurnState) -> io::Result<()> {
         Ok(())

@@ -1,14 +1,15 @@
 //! Runs one sender's engine, and then a listener's engine on what it sent.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use lectern_lesson::{EngineSettings, EngineStatistics, LessonEngine, RepairScope, TurnState};
-use lectern_types::Layer;
+use lectern_types::{Layer, LogId};
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 
 use crate::channel::Channel;
-use crate::lesson::{Lesson, convert_time};
+use crate::lesson::{Entry, Lesson, convert_time};
 use crate::meter::{read_cpu_time_s, take_peak_heap_bytes};
 use crate::storage::CheckedStorage;
 
@@ -72,6 +73,7 @@ pub fn run_sender(
             credit_bytes -= (body.len() + PACKET_OVERHEAD_BYTES) as i64;
             packets.push((time_ms, body.into()));
         }
+        while engine.run_step() {}
         cost.cpu_s += read_cpu_time_s() - start_s;
     }
     cost.duration_s = (times_ms.end - times_ms.start) as f64 / 1000.0;
@@ -88,23 +90,25 @@ pub fn run_listener(
     times_ms: Range<i64>,
 ) -> Outcome {
     let outage_ms = channel.outage_ms.clone();
-    let missed = lesson.get_entries(outage_ms.clone());
-    let mut missed: [Vec<_>; 3] = Layer::ALL
-        .map(|layer| (missed.iter().rev().filter(|entry| entry.log.layer == layer)).collect());
-    let mut turn = TurnState::new(lesson.turns[0], 0);
-    for entry in lesson
-        .get_entries(0..times_ms.start.min(outage_ms.start))
-        .iter()
-        .rev()
-        .take(1000)
-    {
-        turn.logs[entry.log.layer as usize]
-            .held
-            .insert(0..entry.range.end);
+    let mut missed: BTreeMap<LogId, Vec<&Entry>> = BTreeMap::new();
+    for entry in lesson.get_entries(outage_ms.clone()).iter().rev() {
+        missed.entry(entry.log).or_default().push(entry);
     }
     take_peak_heap_bytes();
     let mut engine = LessonEngine::new(CheckedStorage::new(lesson), EngineSettings::new(0, 0));
-    engine.restore_turn(turn);
+    let earlier_entries = lesson.get_entries(0..times_ms.start.min(outage_ms.start));
+    for &id in &lesson.turns {
+        let mut turn = TurnState::new(id, 0);
+        for entry in earlier_entries
+            .iter()
+            .rev()
+            .take(1000)
+            .filter(|entry| entry.log.turn == id)
+        {
+            (turn.logs[entry.log.layer as usize].held).insert(0..entry.range.end);
+        }
+        engine.restore_turn(turn);
+    }
     let first_index = sent
         .packets
         .partition_point(|packet| packet.0 < times_ms.start);
@@ -139,10 +143,9 @@ pub fn run_listener(
         cost.duration_s += TICK_MS as f64 / 1000.0;
 
         let delay_s = (time_ms + TICK_MS - outage_ms.end) as f64 / 1000.0;
-        let turn = engine
-            .get_turn(lesson.turns[0])
-            .expect("the turn was restored");
-        for (entries, log) in missed.iter_mut().zip(&turn.logs) {
+        for (log, entries) in &mut missed {
+            let turn = engine.get_turn(log.turn).expect("the turn was restored");
+            let log = turn.get_log(log.layer);
             while let Some(entry) = entries.pop_if(|entry| log.held.contains(&entry.range.start)) {
                 if entry.log.layer == Layer::Base {
                     let position_s = (entry.time_ms - outage_ms.start) as f64 / 1000.0;
@@ -150,7 +153,7 @@ pub fn run_listener(
                 }
             }
         }
-        if !outage_ms.is_empty() && missed.iter().all(Vec::is_empty) {
+        if !outage_ms.is_empty() && missed.values().all(Vec::is_empty) {
             complete_s = delay_s;
             break;
         }
@@ -158,7 +161,9 @@ pub fn run_listener(
     cost.peak_heap_bytes = take_peak_heap_bytes();
     cost.statistics = engine.get_statistics();
     Outcome {
-        playable_s: if missed[0].is_empty() {
+        playable_s: if (missed.iter())
+            .all(|(log, entries)| log.layer != Layer::Base || entries.is_empty())
+        {
             playable_s
         } else {
             f64::INFINITY

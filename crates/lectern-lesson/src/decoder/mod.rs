@@ -2,6 +2,7 @@
 
 mod column;
 mod matching;
+mod matrix;
 mod solver;
 mod system;
 
@@ -15,7 +16,7 @@ use lectern_wire::lesson::repair::{Equation, RepairBody, Window, get_column_coun
 
 use self::column::{Column, ColumnId};
 use self::solver::Solver;
-use self::system::count_unknown_terms;
+use self::system::find_unknown_terms;
 use crate::LessonStorage;
 use crate::code::Round;
 use crate::logs::Logs;
@@ -47,7 +48,7 @@ pub(crate) struct Decoder {
     columns: BTreeMap<ColumnId, Column>,
     /// The columns that may be solvable.
     due_columns: BTreeSet<ColumnId>,
-    solver: Option<(ColumnId, Solver)>,
+    solver: Option<Solver>,
     pub verifier: Verifier,
 }
 
@@ -113,67 +114,68 @@ impl Decoder {
             layer: round.window.layer,
             index: equation.column,
         };
-        let unknown_count = match is_window_known && is_growth_known {
-            true => 0,
-            false => count_unknown_terms(logs, round, id.index).unwrap_or(0),
-        };
-        let is_due = if unknown_count == 0 {
-            (self.columns.get_mut(&id)).is_some_and(|column| column.review_fills(logs.fill_count))
-        } else {
-            let is_being_solved = self.solver.as_ref().is_some_and(|solver| solver.0 == id);
-            let column = self.columns.entry(id).or_insert_with(|| Column::new(id));
-            // A solver still reads the equation that a full column would overwrite.
-            !(column.is_full() && is_being_solved)
-                && column.store_equation(logs, round, equation.symbol, unknown_count)
-        };
-        if is_due {
-            self.due_columns.insert(id);
+        let unknown_terms = (!is_window_known || !is_growth_known)
+            .then(|| find_unknown_terms(logs, round, id.index))
+            .flatten();
+        if unknown_terms.is_none() && !self.columns.contains_key(&id) {
+            return;
         }
+        let column = (self.columns.entry(id)).or_insert_with(|| Column::new(id, logs.fill_count));
+        // A solver still reads the equations in the slots that a removal would free.
+        let is_being_solved = (self.solver.as_ref()).is_some_and(|solver| solver.column_id == id);
+        if !is_being_solved {
+            column.remove_expired(now);
+        }
+        match unknown_terms {
+            Some(_) if is_being_solved && column.is_full() => {}
+            Some(terms) => column.store_equation(now, logs, (round, equation.symbol), terms),
+            None => column.review_fills(logs.fill_count),
+        }
+        self.schedule_column(logs, id);
     }
 
     /// Does a bounded amount of work, for the base layer first. Returns whether there was any.
     pub fn run_step<S: LessonStorage>(&mut self, logs: &mut Logs<S>) -> bool {
-        if let Some((id, mut solver)) = self.solver.take() {
-            match solver.run_step(logs, &mut self.verifier) {
-                Some(spent_slots) => self.update_column(logs, id, |column, _| {
-                    column.remove_equations(&spent_slots);
-                }),
-                None => self.solver = Some((id, solver)),
+        for layer in Layer::ALL {
+            if self.solver.is_some() {
+                break;
+            } else if let Some(&id) = self.due_columns.first().filter(|id| id.layer == layer) {
+                self.due_columns.remove(&id);
+                let selection = self.columns.get_mut(&id).and_then(Column::take_selection);
+                self.solver = selection.map(|selection| Solver::new(id, selection));
+                return true;
+            } else if self.verifier.run_step(logs, layer) {
+                return true;
             }
-            return true;
         }
-        Layer::ALL.into_iter().any(|layer| {
-            let Some(&id) = self.due_columns.first().filter(|id| id.layer == layer) else {
-                return self.verifier.run_step(logs, layer);
-            };
-            self.due_columns.remove(&id);
-            let mut solver = None;
-            self.update_column(logs, id, |column, logs| solver = column.analyze(logs));
-            self.solver = solver.map(|solver| (id, solver));
-            true
-        })
+        let Some(solver) = self.solver.take() else {
+            return false;
+        };
+        let id = solver.column_id;
+        if let Some(column) = self.columns.get_mut(&id) {
+            self.solver = solver.run_step(logs, column, &mut self.verifier);
+            self.schedule_column(logs, id);
+        }
+        true
     }
 
     pub fn get_equation_count(&self) -> u64 {
         (self.columns.values().map(Column::get_equation_count)).sum::<usize>() as u64
     }
 
-    /// Calls `update` on the column `id`, and frees the column if that empties it.
-    fn update_column<S: LessonStorage>(
-        &mut self,
-        logs: &mut Logs<S>,
-        id: ColumnId,
-        update: impl FnOnce(&mut Column, &Logs<S>),
-    ) {
-        let Some(column) = self.columns.get_mut(&id) else {
-            return;
-        };
-        update(column, logs);
-        if column.get_equation_count() == 0 {
-            self.columns.remove(&id);
-            if self.columns.is_empty() {
-                logs.storage.clear_equations();
+    /// Queues the column `id` if an analysis is due, or frees it if it is empty.
+    fn schedule_column<S: LessonStorage>(&mut self, logs: &mut Logs<S>, id: ColumnId) {
+        match self.columns.get(&id) {
+            Some(column) if column.is_due() => {
+                self.due_columns.insert(id);
             }
+            Some(column) if column.get_equation_count() == 0 => {
+                self.columns.remove(&id);
+                if self.columns.is_empty() {
+                    logs.storage.clear_equations();
+                }
+            }
+            _ => {}
         }
     }
 }

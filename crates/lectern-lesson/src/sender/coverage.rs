@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use lectern_types::Layer;
 use lectern_wire::SMALL_BODY_BYTES;
-use lectern_wire::lesson::repair::{Window, WindowLog, get_row_bytes};
+use lectern_wire::lesson::repair::{MAX_WINDOW_ROW_COUNT, Window, WindowLog, get_row_bytes};
 
 use super::RepairScope;
 use crate::{SYMBOL_BYTES, TurnState};
@@ -13,6 +13,8 @@ use crate::{SYMBOL_BYTES, TurnState};
 /// Bounds a live window, and so the matrix that a listener solves. It is 47 minutes of a camera at
 /// 650 kbit/s, and 94 minutes of the base layer at 80 kbit/s.
 const LIVE_ROW_COUNT: u64 = 1536;
+/// A live window may have more rows if it needs them for this long, as with several cameras.
+const MIN_LIVE_DURATION_MS: i64 = 35 * 60 * 1000;
 /// Bounds an archive window. Solving takes a time that is proportional to this for each byte.
 const ARCHIVE_ROW_COUNT: u64 = 512;
 /// A turn of another seminar, or of none, counts as part of a lesson that follows within this time.
@@ -72,17 +74,25 @@ impl<'a> Coverage<'a> {
 
     /// Returns the window with the newest bytes of the latest lesson. It may have no log.
     pub fn build_live_window(&self, layer: Layer, density: u16) -> Window {
+        let latest_end_ms = self
+            .iter_lesson()
+            .map(|turn| turn.end_unix_ms)
+            .max()
+            .unwrap_or(0);
         let build_from = |start_unix_ms: i64| {
             let window = self.build_window_since(layer, density, start_unix_ms);
-            is_within_limits(&window, LIVE_ROW_COUNT).then_some(window)
+            let max_row_count = match latest_end_ms.saturating_sub(start_unix_ms) {
+                ..=MIN_LIVE_DURATION_MS => MAX_WINDOW_ROW_COUNT,
+                _ => LIVE_ROW_COUNT,
+            };
+            is_within_limits(&window, max_row_count).then_some(window)
         };
         let mut too_early_ms =
             (self.iter_lesson().map(|turn| turn.start_unix_ms).min()).unwrap_or(0);
         if let Some(window) = build_from(too_early_ms) {
             return window;
         }
-        let latest_end_ms = self.iter_lesson().map(|turn| turn.end_unix_ms).max();
-        let mut start_ms = latest_end_ms.unwrap_or(0).saturating_add(1);
+        let mut start_ms = latest_end_ms.saturating_add(1);
         let mut best = create_window(layer, density);
         while start_ms.abs_diff(too_early_ms) > 1000 {
             let middle_ms = too_early_ms.midpoint(start_ms);
@@ -116,7 +126,7 @@ impl<'a> Coverage<'a> {
                 let age_row_count = later_bytes.sum::<u64>() / get_row_bytes(layer);
                 window.logs.push(WindowLog {
                     turn: turn.id,
-                    age_row_count: age_row_count.min(LIVE_ROW_COUNT) as u16,
+                    age_row_count: age_row_count.min(MAX_WINDOW_ROW_COUNT) as u16,
                     spans,
                 });
             }

@@ -29,8 +29,12 @@ pub(super) struct LayerSender {
     growth_time: Option<LocalTime>,
     /// The number of live packets since then.
     pub drain_packet_count: u64,
+    /// The result of [`Self::is_drained`] at the last update.
+    was_drained: bool,
     /// The number of archive windows that were sent since the newest.
     archive_index: usize,
+    /// Whether some archive window has not been sent since the live window was drained.
+    is_first_cycle: bool,
     /// The size of all archive windows.
     archive_bytes: u64,
 }
@@ -45,7 +49,9 @@ impl LayerSender {
             window_time: LocalTime::default(),
             growth_time: None,
             drain_packet_count: 0,
+            was_drained: false,
             archive_index: 0,
+            is_first_cycle: true,
             archive_bytes: 0,
         }
     }
@@ -77,8 +83,9 @@ impl LayerSender {
         let size_fraction = self.archive_bytes as f64 / self.get_covered_bytes() as f64;
         match self.live.get_window() {
             None => 1.0,
-            Some(_) if self.is_drained(now) => size_fraction.min(MAX_ARCHIVE_FRACTION),
-            Some(_) => 0.0,
+            Some(_) if !self.is_drained(now) => 0.0,
+            Some(_) if self.is_first_cycle && self.archive_bytes > 0 => MAX_ARCHIVE_FRACTION,
+            Some(_) => size_fraction.min(MAX_ARCHIVE_FRACTION),
         }
     }
 
@@ -91,6 +98,12 @@ impl LayerSender {
         density: u16,
     ) {
         let window = coverage.build_live_window(self.layer, density);
+        let is_drained = self.is_drained(now);
+        if !std::mem::replace(&mut self.was_drained, is_drained) && is_drained {
+            // What has just left the live window comes first.
+            self.archive.set_window(None);
+            (self.archive_index, self.is_first_cycle) = (0, true);
+        }
         let archive_window = self.archive.get_window();
         if archive_window
             .is_none_or(|old| self.archive.get_round_count() >= get_cycle_round_count(old))
@@ -110,7 +123,7 @@ impl LayerSender {
         self.archive_bytes = windows.iter().map(count_window_bytes).sum();
         self.archive_index += usize::from(self.archive.get_window().is_some());
         if self.archive_index >= windows.len() {
-            self.archive_index = 0;
+            (self.archive_index, self.is_first_cycle) = (0, false);
         }
         (self.archive).set_window(windows.into_iter().nth_back(self.archive_index));
     }

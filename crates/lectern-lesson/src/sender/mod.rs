@@ -8,7 +8,7 @@ mod stream;
 use std::time::Duration;
 
 use lectern_types::{Layer, LocalTime};
-use lectern_wire::lesson::repair::Catalog;
+use lectern_wire::lesson::repair::{Catalog, Window};
 
 use self::coverage::Coverage;
 pub(crate) use self::coverage::REPLAY_DURATION_MS;
@@ -27,6 +27,8 @@ const RATE_TIME_CONSTANTS_S: [f64; 3] = [30.0, 200.0, 1200.0];
 const DRAINED_CYCLE_S: f64 = 100_000.0;
 /// The least share of a layer that has a live window.
 const MIN_SHARE: f64 = 0.02;
+/// A slow sender repairs the base layer at this multiple of its rate before it repairs any picture.
+const MIN_BASE_RATE_FACTOR: f64 = 2.0;
 /// The least share of the base layer's archive, so that sound and pages never wait for the end.
 const MIN_BASE_ARCHIVE_SHARE: f64 = 0.05;
 /// The least share of the base layer while no log grows.
@@ -53,7 +55,7 @@ pub(crate) struct Sender {
     /// For each layer, the rates of this station's own bytes and of all.
     source_rates: [[RateMeter<3>; 2]; 3],
     output_rate: RateMeter<1>,
-    /// The time, scope and [`Logs::removal_count`] of the last plan.
+    /// The time, scope and [`Logs::held_removal_count`] of the last plan.
     plan: Option<(LocalTime, RepairScope, u64)>,
     /// For each layer, the shares of its live and archive streams.
     shares: [[f64; 2]; 3],
@@ -90,6 +92,15 @@ impl Sender {
         own_rate.add_bytes(now, if is_own { byte_count } else { 0 });
         total_rate.add_bytes(now, byte_count);
         self.layers[layer as usize].handle_growth(now);
+    }
+
+    /// Iterates over the windows that are being sent.
+    pub fn iter_windows(&self) -> impl Iterator<Item = &Window> {
+        let streams = self
+            .layers
+            .iter()
+            .flat_map(|layer| [&layer.live, &layer.archive]);
+        streams.filter_map(|stream| stream.get_window())
     }
 
     pub fn build_packet<S: LessonStorage>(
@@ -135,7 +146,7 @@ impl Sender {
     ) {
         match self.plan {
             Some((time, old_scope, removal_count))
-                if (old_scope, removal_count) == (scope, logs.removal_count) =>
+                if (old_scope, removal_count) == (scope, logs.held_removal_count) =>
             {
                 if now - time < PLAN_INTERVAL {
                     return;
@@ -148,8 +159,12 @@ impl Sender {
                 }
             }
         }
-        self.plan = Some((now, scope, logs.removal_count));
-        let coverage = Coverage::new(logs.iter_dated_turns(), scope, settings.get_unix_ms(now));
+        self.plan = Some((now, scope, logs.held_removal_count));
+        let coverage = Coverage::new(
+            logs.iter_repairable_turns(),
+            scope,
+            settings.get_unix_ms(now),
+        );
         for layer in &mut self.layers {
             layer.update_windows(now, logs, &coverage, settings.density);
         }
@@ -175,11 +190,11 @@ impl Sender {
         if total_demand == 0.0 {
             return self.shares = Default::default();
         }
-        // At a low rate the pictures get only what the base layer leaves.
         let output_rate = self.output_rate.update_rate(now).max(1.0);
         let is_idle = self.layers.iter().all(|layer| layer.is_idle(now));
-        let min_base_share = if is_idle { MIN_IDLE_BASE_SHARE } else { 0.0 };
-        let base_share = (demands[0] / total_demand.min(output_rate)).clamp(min_base_share, 1.0);
+        let base_share = (demands[0] / total_demand)
+            .max(MIN_BASE_RATE_FACTOR * demands[0] / LAYER_WEIGHTS[0] / output_rate)
+            .clamp(if is_idle { MIN_IDLE_BASE_SHARE } else { 0.0 }, 1.0);
         let picture_demand = (demands[1] + demands[2]).max(f64::MIN_POSITIVE);
         for (index, layer) in self.layers.iter().enumerate() {
             let (share, min_archive_share) = match layer.layer {
@@ -205,7 +220,7 @@ impl Sender {
         logs: &Logs<S>,
         scope: RepairScope,
     ) -> Vec<u8> {
-        let coverage = Coverage::new(logs.iter_dated_turns(), scope, unix_ms);
+        let coverage = Coverage::new(logs.iter_repairable_turns(), scope, unix_ms);
         let [newest_count, other_count] = CATALOG_TURN_COUNTS;
         let (newest, others) = coverage
             .turns
@@ -217,7 +232,9 @@ impl Sender {
             .chain(rotation.take(other_count.min(others.len())));
         let catalog = Catalog {
             is_repairer: scope == RepairScope::LastDay,
-            turns: turns.map(|turn| turn.summarize(unix_ms)).collect(),
+            turns: (turns.filter(|turn| logs.is_dated(turn.id)))
+                .map(|turn| turn.summarize(unix_ms))
+                .collect(),
         };
         catalog.to_bytes()
     }

@@ -227,17 +227,17 @@ fn scope_selects_the_turns() {
 }
 
 #[test]
-fn slow_sender_gives_nearly_everything_to_sound_and_pages() {
+fn slow_sender_repairs_sound_and_pages_at_twice_their_rate() {
     let plan = TurnPlan {
         screen_kbps: 2000,
         camera_kbps: 1500,
         ..plan_turn(0..100)
     };
     let mut network = start_lecture(13, &[plan], 2);
-    network.stations[0].repair = Some((RepairScope::Seminar, 250));
+    network.stations[0].repair = Some((RepairScope::Seminar, 180));
     network.add_outage(1, 20..50);
     network.run_until(50);
-    network.wait_until_repaired(1, &[Layer::Base], 18.0);
+    network.wait_until_repaired(1, &[Layer::Base], 25.0);
 }
 
 #[test]

@@ -34,6 +34,7 @@ const _: () = assert!(MAX_EQUATION_BYTES <= SMALL_BODY_BYTES);
 pub type Symbol = [u8; SYMBOL_BYTES];
 
 /// Returns the number of symbols in a row of a log of `layer`.
+#[inline]
 pub const fn get_column_count(layer: Layer) -> u8 {
     match layer {
         Layer::Base => 32,
@@ -42,6 +43,7 @@ pub const fn get_column_count(layer: Layer) -> u8 {
 }
 
 /// Returns the number of bytes in a row of a log of `layer`.
+#[inline]
 pub const fn get_row_bytes(layer: Layer) -> u64 {
     get_column_count(layer) as u64 * SYMBOL_BYTES as u64
 }
