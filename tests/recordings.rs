@@ -35,8 +35,8 @@ fn recording_has_the_audio_that_was_repaired_too_late_to_play() {
 }
 
 #[test]
-fn fade_that_outlasts_every_copy_is_missing_from_the_recording() {
-    let loss_percent = record_through_fade(2.0).read_metric("recording_audio_loss_percent");
-    // About 1.3 s of the 16 s that are measured at the two stations.
-    assert!((6.0..11.0).contains(&loss_percent), "{loss_percent}%");
+fn fade_that_outlasts_every_copy_is_repaired_in_the_recording() {
+    let run = record_through_fade(2.0);
+    assert!(run.read_metric("audio_loss_percent") > 6.0);
+    assert_eq!(run.read_metric("recording_audio_loss_percent"), 0.0);
 }

@@ -32,12 +32,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut catalog = Catalog::new(&arguments.directory);
-    // An export aligns only its own seminar.
-    let listing = match arguments.output {
-        Some(_) => catalog.list_unaligned_seminars()?,
-        None => catalog.list_seminars()?,
-    };
+    let listing = Catalog::new(&arguments.directory).list_seminars()?;
     print_warnings(&listing.warnings);
     let seminars = listing.seminars;
     if seminars.is_empty() {
@@ -146,6 +141,11 @@ fn format_seminar(seminar: &Seminar) -> String {
     if let lost_ms @ 1.. = seminar.compute_lost_ms() {
         fields.push(format!("({} lost in outages)", format_duration(lost_ms)));
     }
+    fields.extend(
+        seminar
+            .describe_missing_parts()
+            .map(|text| format!("({text})")),
+    );
     fields.join("  ").replace(char::is_control, " ")
 }
 

@@ -1,6 +1,6 @@
 /* Disk faults of one process, controlled by files in its working directory.
- * While `stalled` exists, mkdir and fdatasync block. While `errno` exists, mkdir fails with the
- * error number in that file. */
+ * While `stalled` exists, mkdir and fdatasync block. While `errno` exists, mkdir and positioned
+ * writes fail with the error number in that file. */
 
 #include <errno.h>
 #include <fcntl.h>
@@ -19,14 +19,23 @@ int fdatasync(int descriptor) {
     return syscall(SYS_fdatasync, descriptor);
 }
 
-int mkdir(const char *path, mode_t mode) {
-    wait_while_stalled();
+/* Returns whether `errno` exists, and then sets the variable of that name. */
+static int has_fault(void) {
     FILE *file = fopen("errno", "r");
     if (!file)
-        return mkdirat(AT_FDCWD, path, mode);
+        return 0;
     int error_number = EIO;
     fscanf(file, "%d", &error_number);
     fclose(file);
     errno = error_number;
-    return -1;
+    return 1;
+}
+
+int mkdir(const char *path, mode_t mode) {
+    wait_while_stalled();
+    return has_fault() ? -1 : mkdirat(AT_FDCWD, path, mode);
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off_t offset) {
+    return has_fault() ? -1 : syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }

@@ -130,6 +130,34 @@ fn recording_of_0_3_0_keeps_its_title_slides_and_pointer() {
 }
 
 #[test]
+fn recordings_of_format_2_keep_their_seminars_speakers_slides_and_outage() {
+    let (directory, path) = (
+        tempfile::tempdir().unwrap(),
+        get_fixture_path("../format-2/recordings"),
+    );
+    assert_eq!(
+        run_to_success(create_export_command(directory.path(), "--list").arg(&path)),
+        "2027-01-10T17-28-41Z  11 s  \"Optics\"  Leuven, Namur  (3 s lost in outages)\n\
+         2027-01-10T17-28-57Z  3 s  \"Waves\"  Namur\n"
+    );
+    let mut command = create_export_command(
+        directory.path(),
+        "--output a.mp4 --seminar 2027-01-10T17-28-41",
+    );
+    let output = command.arg(&path).output().unwrap();
+    assert!(
+        output.status.success() && output.stderr.is_empty(),
+        "{output:?}"
+    );
+    let path = directory.path().join("a.mp4");
+    assert_eq!(probe_video(&path)["chapters"].as_array().unwrap().len(), 3);
+    assert!(
+        is_pixel_red(&path, 4.0, 1728, 260),
+        "the AV1 camera is missing"
+    );
+}
+
+#[test]
 fn seminar_of_running_stations_is_exported_while_it_is_recorded() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let sender = network.start_station(0, "--audio-input generated --screen-input generated");
@@ -297,7 +325,7 @@ fn video_is_synchronized_before_it_is_named_and_its_directory_afterwards() {
 
 #[test]
 fn reader_finds_every_frame_that_ffprobe_finds_in_the_recordings_of_each_release() {
-    for release in ["0.2.0", "0.3.0", "0.4.0"] {
+    for release in ["0.2.0", "0.3.0", "0.4.0", "format-2"] {
         for entry in fs::read_dir(get_fixture_path(&format!("../{release}/recordings"))).unwrap() {
             let path = entry.unwrap().path();
             let contents = lectern_record::read_contents(fs::File::open(&path).unwrap()).unwrap();

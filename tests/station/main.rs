@@ -12,6 +12,7 @@ mod export;
 mod faults;
 mod files;
 mod inputs;
+mod lesson;
 mod links;
 mod logging;
 mod media;

@@ -16,15 +16,20 @@ use crate::media::{
     RtpProbe, RtpSource, assert_consecutive_audio, compute_audio_step, encode_clip, read_time,
 };
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
-use crate::support::{Signal, create_command, wait_until};
+use crate::support::{Signal, wait_until};
 
-const DISK_FAULT_SHIM: &str = include_str!("disk_fault_shim.c");
+pub const DISK_FAULT_SHIM: &str = include_str!("disk_fault_shim.c");
 
-fn list_recordings(network: &TestNetwork) -> Vec<PathBuf> {
-    let entries = fs::read_dir(network.get_path("recordings"))
-        .into_iter()
-        .flatten();
-    entries.map(|entry| entry.unwrap().path()).collect()
+fn list_files(network: &TestNetwork, directory_name: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(network.get_path(directory_name)).into_iter();
+    let paths = entries.flatten().map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "mkv"))
+        .collect()
+}
+
+pub fn list_recordings(network: &TestNetwork) -> Vec<PathBuf> {
+    list_files(network, "recordings")
 }
 
 fn wait_for_recording(network: &TestNetwork) -> PathBuf {
@@ -34,14 +39,14 @@ fn wait_for_recording(network: &TestNetwork) -> PathBuf {
 }
 
 /// Starts station 1 with a recording, an RTP output and the C library `shim_source` preloaded.
-fn start_with_shim(network: &mut TestNetwork, shim_source: &str) -> TestStation {
+pub fn start_with_shim(network: &mut TestNetwork, shim_source: &str) -> TestStation {
     let options = format!("--record recordings --rtp-output {}", network.rtp_output);
     let (mut command, console) = network.create_station_command(1, &options);
     command.env("LD_PRELOAD", network.build_shim(shim_source));
     TestStation::start(command, console, &network.get_path("1.log"))
 }
 
-fn read_metric(station: &TestStation, name: &str) -> f64 {
+pub fn read_metric(station: &TestStation, name: &str) -> f64 {
     let metrics = station.client.get_text("/metrics").unwrap();
     let prefix = format!("lectern_{name} ");
     let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
@@ -160,6 +165,10 @@ fn full_disk_is_reported_and_does_not_disturb_the_live_output() {
             .wait_for_problem(ProblemKind::Recording)
             .contains("recordings")
     );
+    let status: Value = recorder.client.get_json("/api/status").unwrap();
+    let dropped_frame_count = status["recording"]["dropped_frame_count"].as_f64().unwrap();
+    assert!(dropped_frame_count > 0.0);
+    assert!(read_metric(&recorder, "recording_dropped_frames_total") >= dropped_frame_count);
     assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
 }
 
@@ -171,15 +180,9 @@ fn slow_disk_loses_no_frame_and_does_not_disturb_the_live_output() {
     let start_time = read_time();
     let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
 
-    // The first synchronization blocks the writer, which otherwise appends every 0.5 s.
-    let path = wait_for_recording(&network);
-    let get_length = || path.metadata().unwrap().len();
-    let first_length = wait_until("the first write", TIMEOUT, || {
-        Some(get_length()).filter(|&length| length > 0)
+    wait_until("a synchronization blocks the recorder", TIMEOUT, || {
+        (read_metric(&recorder, "recording_backlog_seconds") > 2.0).then_some(())
     });
-    sleep(Duration::from_secs(2));
-    assert!(get_length() < 2 * first_length);
-
     assert_continuous_audio(&probe, 500);
     let live_frame_count = probe.get_frames_since(start_time).len();
     assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
@@ -189,7 +192,7 @@ fn slow_disk_loses_no_frame_and_does_not_disturb_the_live_output() {
 }
 
 #[test]
-fn deleted_recording_is_reported_and_continues_in_a_new_file() {
+fn deleted_recording_is_reported_and_is_made_again() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let sender = network.start_station(0, "--audio-input generated --screen-input generated");
     let mut recorder = network.start_station(1, "--record recordings");
@@ -210,24 +213,20 @@ fn deleted_recording_is_reported_and_continues_in_a_new_file() {
 }
 
 #[test]
-fn deleted_directory_is_created_again_and_the_dropped_frames_are_counted() {
+fn deleted_directory_is_reported_and_created_again() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let sender = network.start_station(0, "--audio-input generated");
     let recorder = network.start_station(1, "--record recordings");
     sender.acquire_floor();
     wait_for_recording(&network);
-    fs::remove_dir_all(network.get_path("recordings")).unwrap();
+    wait_until("the directory is deleted", TIMEOUT, || {
+        fs::remove_dir_all(network.get_path("recordings")).ok()
+    });
 
-    wait_for_recording(&network);
     let problem = recorder.wait_for_problem(ProblemKind::Recording);
-    assert!(problem.contains("frames dropped"), "{problem}");
-    let dropped_frame_count = read_metric(&recorder, "recording_dropped_frames_total");
-    assert!(dropped_frame_count > 0.0);
-    let status: Value = recorder.client.get_json("/api/status").unwrap();
-    assert_eq!(
-        status["recording"]["dropped_frame_count"].as_f64(),
-        Some(dropped_frame_count)
-    );
+    assert!(problem.contains("deleted"), "{problem}");
+    let summary = lectern_record::read_summary(&wait_for_recording(&network)).unwrap();
+    assert!(summary.missing_base_ms > 1000, "{summary:?}");
 }
 
 #[test]
@@ -345,8 +344,8 @@ fn recording_has_the_end_of_a_turn_at_every_playout_delay_and_at_the_speaker() {
 }
 
 pub fn read_recordings(network: &TestNetwork, directory_name: &str) -> Vec<FileContents> {
-    let entries = fs::read_dir(network.get_path(directory_name)).unwrap();
-    let files = entries.map(|entry| fs::File::open(entry.unwrap().path()).unwrap());
+    let paths = list_files(network, directory_name).into_iter();
+    let files = paths.map(|path| fs::File::open(path).unwrap());
     Vec::from_iter(files.map(|file| lectern_record::read_contents(file).unwrap()))
 }
 
@@ -438,56 +437,28 @@ fn stalled_disk_does_not_block_the_exit() {
 }
 
 #[test]
-fn frames_are_rescued_if_a_stall_ends_in_a_failure_during_the_exit() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let sender = network.start_station(0, "--audio-input generated");
-    let options = "--record recordings --state-directory state";
-    let (mut command, console) = network.create_station_command(1, options);
-    command.env("LD_PRELOAD", network.build_shim(DISK_FAULT_SHIM));
-    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
-    sender.acquire_floor();
-    wait_for_recording(&network);
-    fs::write(network.get_path("stalled"), "").unwrap();
-    wait_until("frames wait for the disk", TIMEOUT, || {
-        (read_metric(&recorder, "recording_backlog_seconds") > 6.0).then_some(())
-    });
-    recorder.process.send_signal(Signal::SIGTERM);
-    fs::remove_dir_all(network.get_path("recordings")).unwrap();
-    fs::write(network.get_path("recordings"), "not a directory").unwrap();
-    // The exit waits for 15 s, and reports nothing meanwhile.
-    sleep(Duration::from_secs(5));
-    fs::remove_file(network.get_path("stalled")).unwrap();
-    assert_eq!(
-        recorder.process.wait_for_exit(TIMEOUT).unwrap().code(),
-        Some(2)
-    );
-    drop(sender);
-
-    fs::remove_file(network.get_path("recordings")).unwrap();
-    network.start_station(1, options).wait_for_log("copied");
-    // The operation that stalled holds up to 2 of the 6 s.
-    assert!(count_audio_frames(&network, "recordings") > 300);
-}
-
-#[test]
-fn frames_of_a_disk_that_failed_before_the_exit_reach_it_at_the_next_start() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let sender = network.start_station(0, "--audio-input generated");
-    let options = "--record recordings --state-directory state";
-    let mut recorder = network.start_station(1, options);
-    fs::remove_dir_all(network.get_path("recordings")).unwrap();
-    fs::write(network.get_path("recordings"), "not a directory").unwrap();
-    sender.acquire_floor();
-    let played_count = wait_until("the disk has refused 5 s of sound", TIMEOUT, || {
-        (read_metric(&recorder, "recording_dropped_frames_total") > 500.0)
-            .then(|| recorder.get_state().audio_loss.played_frame_count)
-    });
-    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
-    drop(sender);
-
-    fs::remove_file(network.get_path("recordings")).unwrap();
-    network.start_station(1, options).wait_for_log("copied");
-    assert!(count_audio_frames(&network, "recordings") >= played_count as usize);
+fn frames_wait_in_memory_for_a_directory_that_fails_and_the_exit_reports_their_loss() {
+    for is_restored in [true, false] {
+        let mut network = TestNetwork::start(Profile::Clear, 1);
+        let sender = network.start_station(0, "--audio-input generated");
+        let mut recorder = network.start_station(1, "--record recordings");
+        fs::remove_dir_all(network.get_path("recordings")).unwrap();
+        fs::write(network.get_path("recordings"), "not a directory").unwrap();
+        sender.acquire_floor();
+        let played_count = wait_until("5 s of sound wait for the disk", TIMEOUT, || {
+            (read_metric(&recorder, "recording_backlog_seconds") > 5.0)
+                .then(|| recorder.get_state().audio_loss.played_frame_count)
+        });
+        if is_restored {
+            fs::remove_file(network.get_path("recordings")).unwrap();
+            wait_for_recording(&network);
+            assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+            assert!(count_audio_frames(&network, "recordings") >= played_count as usize);
+        } else {
+            assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
+            assert!(recorder.read_log().contains("are not recorded"));
+        }
+    }
 }
 
 #[test]
@@ -513,69 +484,6 @@ fn rescued_recording_is_moved_from_a_state_disk_that_is_late() {
     fs::rename(network.get_path("link"), network.get_path("state")).unwrap();
     recorder.wait_for_log("copied");
     assert!(network.get_path("recordings/a.mkv").exists());
-}
-
-#[test]
-fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
-    assert_backlog_outlasts_exit("state", false);
-}
-
-#[test]
-fn frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk() {
-    assert_backlog_outlasts_exit("disk/state", false);
-}
-
-#[test]
-#[should_panic(expected = "the frames that waited are lost")]
-fn known_issue_reboot_loses_the_frames_that_no_disk_took() {
-    assert_backlog_outlasts_exit("disk/state", true);
-}
-
-/// Stops a recorder while `disk` is stalled, and starts it again. `has_reboot` deletes its shared memory in between.
-fn assert_backlog_outlasts_exit(state_directory: &str, has_reboot: bool) {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let sender = network.start_station(0, "--audio-input generated --screen-input generated");
-    let settings = json!({"size": "640x360", "screen": "static"});
-    sender.send_command("PUT", "/api/screen", settings);
-    let options = &format!("--record disk/recordings --state-directory {state_directory}");
-    let (mut command, console) = network.create_station_command(1, options);
-    let shim = network.build_shim(include_str!("stalled_directory_shim.c"));
-    command.env("LD_PRELOAD", shim);
-    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
-    sender.acquire_floor();
-    wait_until("a recording is written", TIMEOUT, || {
-        (read_metric(&recorder, "recording_written_bytes_total") > 0.0).then_some(())
-    });
-    fs::write(network.get_path("stalled"), "").unwrap();
-    let played_count = wait_until("frames wait for the disk", TIMEOUT, || {
-        (read_metric(&recorder, "recording_backlog_seconds") > 4.0)
-            .then(|| recorder.get_state().audio_loss.played_frame_count)
-    });
-    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
-    drop(sender);
-
-    fs::remove_file(network.get_path("stalled")).unwrap();
-    if has_reboot {
-        let log = recorder.read_log();
-        let path = log
-            .rsplit('"')
-            .find(|text| text.starts_with("/dev/shm/lectern-"));
-        fs::remove_dir_all(path.expect(&log)).unwrap();
-    } else {
-        network.start_station(1, options).wait_for_log("copied");
-    }
-    let recorded_count = count_audio_frames(&network, "disk/recordings");
-    // The writer keeps the frames of the operation that stalled, as a kill would.
-    assert!(
-        recorded_count + 200 >= played_count as usize,
-        "the frames that waited are lost: {recorded_count} of {played_count}"
-    );
-    for contents in read_recordings(&network, "disk/recordings") {
-        assert!(!contents.frames[MediaKind::Screen as usize].is_empty());
-    }
-    let mut command = create_command("export");
-    command.arg(network.get_path("disk/recordings"));
-    assert_eq!(run_to_success(command.arg("--list")).lines().count(), 1);
 }
 
 #[test]

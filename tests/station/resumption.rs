@@ -145,7 +145,7 @@ fn recording_stays_one_seminar_at_a_resumed_presenter_and_at_its_listener() {
     end_process(lecturer, Signal::SIGTERM);
     end_process(listener, Signal::SIGTERM);
 
-    for (directory, file_count) in [("lecturer", 2), ("listener", 1)] {
+    for directory in ["lecturer", "listener"] {
         let seminars = Catalog::new(network.get_path(directory))
             .list_seminars()
             .unwrap()
@@ -155,7 +155,7 @@ fn recording_stays_one_seminar_at_a_resumed_presenter_and_at_its_listener() {
         let seminar = &seminars[1];
         assert_eq!(
             (seminar.files.len(), seminar.outages.len()),
-            (file_count, 1),
+            (2, 1),
             "{seminar:#?}"
         );
         let outage_ms = &seminar.outages[0].range_ms;

@@ -98,10 +98,7 @@ fn viewers_past_the_descriptor_limit_are_refused_and_slides_and_recording_contin
     let probe = network.start_probe(grant.slot, MediaKind::Screen);
     probe.wait_for_frames(read_time(), 10);
     wait_until("the turn is recorded", TIMEOUT, || {
-        fs::read_dir(network.get_path("recordings"))
-            .ok()?
-            .next()?
-            .ok()
+        crate::recording::list_recordings(&network).pop()
     });
     assert_eq!(presenter.get_state().problems, []);
 }

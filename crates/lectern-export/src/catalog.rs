@@ -7,11 +7,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use lectern_record::{is_unfinished, read_contents, read_summary};
+use lectern_record::{is_unfinished, read_contents, read_file_id, read_summary};
 
 use crate::ExportError;
-use crate::alignment::{align_files, has_same_clock, has_second_campus};
-use crate::seminar::{Seminar, SeminarFile, group_files};
+use crate::grouping::group_files;
+use crate::seminar::{Seminar, SeminarFile};
 
 /// An unfinished file without a write for this long was left by a crash.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,17 +25,12 @@ pub struct Listing {
     pub warnings: Vec<String>,
 }
 
-/// The path, the length and the time of the last change of each file of a seminar.
-type FileVersions = Vec<(PathBuf, u64, SystemTime)>;
-
 /// Lists one directory, and remembers the summary of each file until that file changes.
 pub struct Catalog {
     directory: PathBuf,
     files: HashMap<PathBuf, SeminarFile>,
     /// For each file that has a copy: the time of its last change, and whether it was damaged then.
     damage: HashMap<PathBuf, (SystemTime, bool)>,
-    /// The aligned form of each listed seminar of several campuses, by the versions of its files.
-    alignments: HashMap<FileVersions, Seminar>,
 }
 
 impl Catalog {
@@ -45,40 +40,13 @@ impl Catalog {
             directory: directory.into(),
             files: HashMap::new(),
             damage: HashMap::new(),
-            alignments: HashMap::new(),
         }
     }
 
-    /// Lists the seminars with the durations and the outages of their videos.
+    /// Lists the seminars. This blocks: a new or changed file that has no index is read whole.
     ///
-    /// Unlike [`Self::list_unaligned_seminars`], it reads a finished seminar of several campuses whole, once.
+    /// A growing file is read once. Until it is finished or replaced, only its duration follows it.
     pub fn list_seminars(&mut self) -> Result<Listing, ExportError> {
-        let mut listing = self.list_unaligned_seminars()?;
-        let mut cache = std::mem::take(&mut self.alignments);
-        for seminar in &mut listing.seminars {
-            let has_one_clock =
-                (seminar.files.iter()).all(|file| has_same_clock(file, &seminar.files[0]));
-            if !seminar.is_growing() && !has_one_clock && has_second_campus(seminar) {
-                let files = seminar.files.iter();
-                let versions = Vec::from_iter(
-                    files.map(|file| (file.path.clone(), file.byte_count, file.write_time)),
-                );
-                let aligned =
-                    (cache.remove(&versions)).unwrap_or_else(|| align_files(seminar.clone()));
-                // The start stays, because it is the ID of the seminar and of its video.
-                seminar.duration_ms = aligned.duration_ms;
-                (seminar.outages, seminar.gaps_ms) =
-                    (aligned.outages.clone(), aligned.gaps_ms.clone());
-                self.alignments.insert(versions, aligned);
-            }
-        }
-        Ok(listing)
-    }
-
-    /// Lists the seminars by their files' own clocks. This blocks: a new or changed file that has no index is read whole.
-    ///
-    /// A growing file is read once. Until it is finished, only its duration follows it.
-    pub fn list_unaligned_seminars(&mut self) -> Result<Listing, ExportError> {
         let mut paths = (self.directory.read_dir())
             .and_then(|entries| {
                 entries
@@ -154,7 +122,11 @@ pub(crate) fn read_file(path: &Path, previous: Option<SeminarFile>) -> io::Resul
     let is_growing = age < MAX_WRITE_INTERVAL && is_unfinished(path)?;
     let summary = match previous {
         // Reading a growing file whole for each listing would compete with its recorder.
-        Some(mut file) if is_growing && file.is_growing => {
+        Some(mut file)
+            if is_growing
+                && file.is_growing
+                && read_file_id(&File::open(path)?)? == file.summary.file_id =>
+        {
             let growth = write_time.duration_since(file.write_time);
             file.summary.duration_ms += growth.unwrap_or_default().as_millis() as u64;
             file.summary
@@ -193,7 +165,7 @@ fn is_copy(file: &SeminarFile, original: &SeminarFile) -> bool {
     let (summary, original_summary) = (&file.summary, &original.summary);
     summary.turn_id == original_summary.turn_id
         && match summary.turn_id {
-            Some(_) => summary.start_time == original_summary.start_time,
+            Some(_) => summary.file_id == original_summary.file_id,
             None => {
                 file.byte_count == original.byte_count
                     && get_stem(file).contains(&get_stem(original))

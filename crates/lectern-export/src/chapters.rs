@@ -19,14 +19,21 @@ const MIN_SLIDE_MS: u64 = 700;
 pub struct Chapter {
     /// The position in the video.
     pub start_ms: u64,
-    /// Such as `Slide 3`.
+    /// Such as `Slide 3`. The number is that of the page in its deck, and otherwise counts the slides.
     pub title: String,
 }
 
-/// Collects the starts of the slides, in ms from the start of the seminar.
+struct Slide {
+    /// The time from the start of the seminar.
+    start_ms: u64,
+    /// The speaker and the page number, if it is a deck's page.
+    page: Option<(String, u32)>,
+}
+
+/// Collects the slides.
 #[derive(Default)]
 pub(crate) struct SlideFinder {
-    start_times_ms: Vec<u64>,
+    slides: Vec<Slide>,
     /// The start of the turn whose screen the previous segment showed.
     previous_turn_ms: Option<u64>,
     /// The scene at the end of the previous segment.
@@ -57,25 +64,25 @@ impl SlideFinder {
             .map(|time_ms| turn.find_scene(time_ms.saturating_sub(1)));
         let scenes = std::mem::replace(&mut self.previous_scene, last_scene).zip(first_scene);
         if is_new_turn || scenes.is_some_and(|(previous, first)| previous != first) {
-            self.add_slide(segment.range_ms.start);
+            self.add_slide(segment.range_ms.start, turn);
         }
         // A turn's next file may mark no scene, and must not be compared with an older slide.
         if is_new_turn || thumbnails.is_empty() {
             (self.slide, self.candidate) = (None, None);
         }
         for time_ms in turn.list_scene_changes_ms(&segment.range_ms) {
-            self.add_slide(time_ms);
+            self.add_slide(time_ms, turn);
         }
         let times_ms = segment.range_ms.clone().step_by(TICK_MS as usize);
         for (time_ms, thumbnail) in
             times_ms.zip(thumbnails.chunks(THUMBNAIL_SIZE.0 * THUMBNAIL_SIZE.1))
         {
-            self.add_thumbnail(time_ms, thumbnail);
+            self.add_thumbnail(time_ms, thumbnail, turn);
         }
     }
 
     /// A slide is a picture that stays still and differs from the previous slide.
-    fn add_thumbnail(&mut self, time_ms: u64, thumbnail: &[u8]) {
+    fn add_thumbnail(&mut self, time_ms: u64, thumbnail: &[u8], turn: &Turn) {
         let still_since_ms = match &self.candidate {
             Some((start_ms, candidate)) if !has_changed(candidate, thumbnail) => *start_ms,
             _ => self.candidate.insert((time_ms, thumbnail.into())).0,
@@ -84,24 +91,33 @@ impl SlideFinder {
             && let Some(previous) = self.slide.replace(thumbnail.into())
             && has_changed(&previous, thumbnail)
         {
-            self.add_slide(still_since_ms);
+            self.add_slide(still_since_ms, turn);
         }
     }
 
-    fn add_slide(&mut self, time_ms: u64) {
-        self.start_times_ms
-            .pop_if(|previous_ms| time_ms < *previous_ms + MIN_SLIDE_MS);
-        self.start_times_ms.push(time_ms);
+    fn add_slide(&mut self, start_ms: u64, turn: &Turn) {
+        let page = (turn.find_page(start_ms)).map(|number| (turn.speaker_name.clone(), number));
+        (self.slides).pop_if(|previous| start_ms < previous.start_ms + MIN_SLIDE_MS);
+        // A presenter who restarts shows the same page in a new turn.
+        if page.is_none()
+            || self
+                .slides
+                .last()
+                .is_none_or(|previous| previous.page != page)
+        {
+            self.slides.push(Slide { start_ms, page });
+        }
     }
 
     pub(crate) fn list_chapters(&self, seminar: &Seminar) -> Vec<Chapter> {
         // The next frame shows the new slide, so a jump to a chapter never shows the old one.
         const FRAME_MS: u64 = 1000_u64.div_ceil(FRAMES_PER_SECOND);
         let mut chapters: Vec<_> = (1..)
-            .zip(&self.start_times_ms)
-            .map(|(number, &time_ms)| {
+            .zip(&self.slides)
+            .map(|(count, slide)| {
+                let number = slide.page.as_ref().map_or(count, |(_, number)| *number);
                 (
-                    seminar.convert_to_video_ms(time_ms) + FRAME_MS,
+                    seminar.convert_to_video_ms(slide.start_ms) + FRAME_MS,
                     format!("Slide {number}"),
                 )
             })

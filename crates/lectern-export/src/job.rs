@@ -7,7 +7,6 @@ use std::thread::JoinHandle;
 
 use serde::{Deserialize, Serialize};
 
-use crate::alignment::align_files;
 use crate::catalog::has_extension;
 use crate::chapters::Chapter;
 use crate::error::ExportError;
@@ -59,7 +58,6 @@ impl ExportJob {
         if !options.may_overwrite && output.symlink_metadata().is_ok() {
             return Err(ExportError::OutputExists(options.output));
         }
-        let seminar = align_files(seminar);
         let video_ms = seminar.convert_to_video_ms(seminar.duration_ms);
         let state = Arc::<SharedState>::default();
         let thread_state = state.clone();

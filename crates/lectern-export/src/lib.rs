@@ -11,6 +11,7 @@ mod catalog;
 mod chapters;
 mod error;
 mod ffmpeg;
+mod grouping;
 mod job;
 mod labels;
 mod layout;

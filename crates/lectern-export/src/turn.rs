@@ -30,6 +30,8 @@ pub(crate) struct TurnState {
     /// A file of 0.2.0 has none.
     pub speaker: Option<Arc<Speaker>>,
     pub scene: Option<SceneId>,
+    /// The page of a deck, counted from 1.
+    pub page: Option<u32>,
     pub pointer: Option<Pointer>,
     pub focus: Focus,
 }
@@ -37,6 +39,8 @@ pub(crate) struct TurnState {
 /// All times are in ms from the start of the seminar.
 pub(crate) struct Turn {
     pub path: PathBuf,
+    /// It stays open, because repair may replace the file at `path`.
+    file: File,
     pub speaker_name: String,
     /// The time during which the turn is shown.
     pub span_ms: Range<u64>,
@@ -60,8 +64,8 @@ impl Turn {
         file: &SeminarFile,
         earlier_turns: &mut [Turn],
     ) -> Result<Self> {
-        let mut contents = File::open(&file.path)
-            .and_then(read_contents)
+        let (mut contents, handle) = File::open(&file.path)
+            .and_then(|handle| Ok((read_contents(&handle)?, handle)))
             .map_err(ExportError::from_read(&file.path))?;
         let span_ms = seminar.get_span_ms(file);
         for frame in contents.frames.iter_mut().flatten() {
@@ -92,9 +96,12 @@ impl Turn {
         let predecessor = earlier_turns.iter_mut().rfind(|turn| {
             (turn.id, &turn.speaker_name) == (summary.turn_id, &summary.speaker_name)
                 && turn.span_ms.end.abs_diff(span_ms.start) < MAX_FILE_OVERLAP_MS
+                && turn.span_ms.end < span_ms.end
+                && !summary.outages_ms.iter().any(|outage| outage.start == 0)
         });
         Ok(Self {
             path: file.path.clone(),
+            file: handle,
             speaker_name: summary.speaker_name.clone(),
             first_start_ms: predecessor.map_or(first_start_ms, |turn| {
                 turn.span_ms.end = span_ms.start;
@@ -146,6 +153,12 @@ impl Turn {
         (self.get_states_from(time_ms).iter()).find_map(|(_, state)| state.scene)
     }
 
+    /// Returns the page of a deck that the screen shows at `time_ms`, or shows first if that is later.
+    pub(crate) fn find_page(&self, time_ms: u64) -> Option<u32> {
+        let mut states = self.get_states_from(time_ms).iter();
+        states.find(|(_, state)| state.scene.is_some())?.1.page
+    }
+
     pub(crate) fn is_in_outage(&self, time_ms: u64) -> bool {
         self.outages_ms.iter().any(|range| range.contains(&time_ms))
     }
@@ -190,22 +203,16 @@ impl Turn {
     }
 
     pub(crate) fn read_frames(&self, frames: &[StoredFrame]) -> Result<Vec<Vec<u8>>> {
-        let read_frame = |frame: &StoredFrame, file: &File| {
-            frame.read_data(file).or_else(|error| {
+        let read_frame = |frame: &StoredFrame| {
+            frame.read_data(&self.file).or_else(|error| {
                 let path = &self.path;
                 (self.read_warning)
                     .get_or_init(|| format!("the video lacks parts of {path:?}: {error}"));
-                frame.read_damaged_data(file)
+                frame.read_damaged_data(&self.file)
             })
         };
-        File::open(&self.path)
-            .and_then(|file| {
-                frames
-                    .iter()
-                    .map(|frame| read_frame(frame, &file))
-                    .collect()
-            })
-            .map_err(ExportError::from_read(&self.path))
+        let frames: std::io::Result<_> = frames.iter().map(read_frame).collect();
+        frames.map_err(ExportError::from_read(&self.path))
     }
 
     /// Returns what the file lacks, and what could not be read of it.
@@ -250,11 +257,14 @@ fn replay_events(mut events: Vec<RecordedEvent>, start_ms: u64) -> Vec<(u64, Tur
         match event.change {
             Change::Speaker(speaker) => state.speaker = Some(speaker.into()),
             Change::Scene(scene) => state.scene = Some(scene),
+            Change::Page(page) => state.page = page,
             Change::Pointer(pointer) => state.pointer = pointer,
             Change::Focus(focus) => state.focus = focus,
             Change::Outage { .. }
             | Change::Seminar(_)
-            | Change::Clock(_)
+            | Change::Gap { .. }
+            | Change::SenderClock(_)
+            | Change::ClockOffset { .. }
             | Change::End { .. }
             | Change::PreviousSeminarEnd { .. }
             | Change::SeminarEnd { .. } => continue,

@@ -23,8 +23,6 @@ use crate::{ExportJob, ExportOptions, Seminar};
 pub const WORKER_SUBCOMMAND: &str = "export-worker";
 /// About 8 minutes of recording one speaker with a moving screen.
 const RESERVED_DISK_MB: u64 = 200;
-/// Has the title, which also depends on the previous seminar.
-const TITLE_VARIABLE: &str = "LECTERN_EXPORT_TITLE";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,7 +44,6 @@ impl Worker {
             .args([WORKER_SUBCOMMAND, "--"])
             .arg(output)
             .args(seminar.files.iter().map(|file| &file.path))
-            .env(TITLE_VARIABLE, seminar.title.replace('\0', " "))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
@@ -111,8 +108,7 @@ fn export_files(output: &Path, paths: &[PathBuf]) -> Result<()> {
         output: output.into(),
         may_overwrite: true,
     };
-    let title = std::env::var(TITLE_VARIABLE).unwrap_or_default();
-    let job = ExportJob::start(Seminar::new(files, title), options)?;
+    let job = ExportJob::start(Seminar::new(files), options)?;
     while !job.is_finished() {
         check_free_space(directory)?;
         let progress = Message::Progress(job.get_progress());

@@ -1,6 +1,6 @@
-//! The reference chain of one stream, with which a new file begins.
+//! Selects the pictures of one stream whose reference chain is whole.
 
-use lectern_types::{MediaKind, OutputFrame, PictureCodec};
+use lectern_types::{FrameIndex, OutputFrame};
 
 use crate::bitstream::read_picture_format;
 
@@ -16,26 +16,27 @@ pub(crate) enum ChainError {
     TooLong,
 }
 
-/// The frames of a stream from its last keyframe on.
-#[derive(Clone, Default)]
+/// The decodable frames of a stream from its last keyframe on.
+#[derive(Default)]
 pub(crate) struct Chain {
-    pub frames: Vec<OutputFrame>,
+    indices: Vec<FrameIndex>,
+    /// A new file begins with these frames, so their size is limited.
     byte_count: usize,
     error: Option<ChainError>,
 }
 
 impl Chain {
-    pub(crate) fn get_codec(&self) -> Option<PictureCodec> {
-        self.frames.first().map(|keyframe| keyframe.codec)
+    /// Returns whether `index` follows the last decodable frame.
+    pub(crate) fn is_newer(&self, index: FrameIndex) -> bool {
+        (self.indices.last()).is_none_or(|last| index.0.wrapping_sub(last.0) as i32 > 0)
     }
 
-    /// Adds `frame`. Returns `false` if a frame that it needs never reached the recorder.
+    /// Adds `frame`. Returns `false` if a frame that it needs is missing.
     pub(crate) fn append_frame(&mut self, frame: &OutputFrame) -> Result<bool, ChainError> {
         if frame.reference_distance == 0 {
-            self.frames.clear();
+            self.indices.clear();
             self.byte_count = 0;
-            let is_valid =
-                frame.kind == MediaKind::Audio || read_picture_format(&frame.data).is_some();
+            let is_valid = read_picture_format(&frame.data).is_some();
             self.error = (!is_valid).then_some(ChainError::InvalidKeyframe);
         } else if self.byte_count > MAX_CHAIN_BYTES {
             self.error = Some(ChainError::TooLong);
@@ -45,14 +46,10 @@ impl Chain {
         }
         let reference_index = frame.index.0.wrapping_sub(frame.reference_distance.into());
         let is_decodable = frame.reference_distance == 0
-            || self
-                .frames
-                .iter()
-                .rev()
-                .any(|earlier| earlier.index.0 == reference_index);
+            || (self.indices.iter().rev()).any(|earlier| earlier.0 == reference_index);
         if is_decodable {
             self.byte_count += frame.data.len() + size_of::<OutputFrame>();
-            self.frames.push(frame.clone());
+            self.indices.push(frame.index);
         }
         Ok(is_decodable)
     }

@@ -48,10 +48,13 @@ pub struct Block<'a> {
 }
 
 /// What identifies a file.
-pub(crate) struct SegmentInfo<'a> {
-    pub speaker_name: &'a str,
+#[derive(Clone)]
+pub(crate) struct SegmentInfo {
+    pub speaker_name: String,
     /// Equal in all files of a turn.
     pub turn_id: u64,
+    /// Random, so that only the copies of a file share it.
+    pub file_id: u64,
     pub start_time: SystemTime,
 }
 
@@ -80,17 +83,18 @@ pub(crate) fn serialize_element(element: &Element) -> io::Result<Vec<u8>> {
 }
 
 /// Returns the Info element. Its last bytes are the value of the duration.
-pub(crate) fn build_info(info: &SegmentInfo<'_>) -> Element {
+pub(crate) fn build_info(info: &SegmentInfo) -> Element {
     let unix_time = info
         .start_time
         .duration_since(SystemTime::UNIX_EPOCH)
         .unwrap_or_default();
-    let date_ns = unix_time.as_nanos() as i64 - DATE_ORIGIN.as_nanos() as i64;
+    let unix_ns = i64::try_from(unix_time.as_nanos()).unwrap_or(i64::MAX);
+    let date_ns = unix_ns - DATE_ORIGIN.as_nanos() as i64;
     Element::Info(Master::Full(vec![
-        Element::SegmentUID([info.turn_id.to_be_bytes(), date_ns.to_be_bytes()].concat()),
+        Element::SegmentUID([info.turn_id.to_be_bytes(), info.file_id.to_be_bytes()].concat()),
         Element::TimestampScale(NANOSECONDS_PER_TICK),
         Element::DateUTC(date_ns),
-        Element::Title(info.speaker_name.into()),
+        Element::Title(info.speaker_name.clone()),
         Element::MuxingApp(MUXING_APP.into()),
         Element::WritingApp(format!("{MUXING_APP} {}", env!("CARGO_PKG_VERSION"))),
         Element::Duration(1.0),

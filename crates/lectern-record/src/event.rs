@@ -2,7 +2,9 @@
 //!
 //! Events are lines of JSON in EBML Void elements, which every player skips.
 
-use lectern_types::{Focus, MediaSet, Pointer, SceneId, SeminarId};
+use std::time::Duration;
+
+use lectern_types::{Focus, Layer, MediaSet, Pointer, SceneId};
 use serde::{Deserialize, Serialize};
 use webm_iterable::matroska_spec::MatroskaSpec as Element;
 
@@ -19,7 +21,10 @@ pub struct RecordedEvent {
     pub change: Change,
 }
 
-/// A change in a turn. The first seven set a state, which holds until the next of the same variant.
+/// A longer gap in a turn's base log is an outage.
+pub const MIN_OUTAGE: Duration = Duration::from_millis(1500);
+
+/// A change in a turn. The first six set a state, which holds until the next of the same variant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
@@ -27,40 +32,81 @@ pub enum Change {
     Speaker(Speaker),
     /// The scene of the screen.
     Scene(SceneId),
+    /// The page of a deck that the screen shows, counted from 1, or `None` for other content.
+    Page(Option<u32>),
     /// The pointer, or `None` if it is hidden or another speaker presents.
     Pointer(Option<Pointer>),
     /// The focus areas, which are empty if another speaker presents.
     Focus(Focus),
-    /// The IDs of the running seminar, which are none between seminars.
-    Seminar(Vec<SeminarId>),
-    /// The ID of the recording process, all of whose files are dated by one computer's clock.
-    Clock(u32),
-    /// The file belongs to the seminar that follows this end.
+    /// The ID of the running seminar, or none between seminars. A file of format 2 may have several.
+    Seminar(Vec<RecordedId>),
+    /// The speaker's 90 kHz clock at the start of the file.
+    SenderClock(u32),
+    /// The clock of another speaker, as this one has measured it.
+    ClockOffset {
+        /// The other speaker's turn.
+        turn_id: RecordedId,
+        /// Its 90 kHz clock minus that of this file's speaker, modulo 2^32.
+        ticks: u32,
+    },
+    /// The file belongs to the seminar that follows this end. Only files of format 2 have it.
     PreviousSeminarEnd {
         /// The time of that end.
         unix_time_ms: u64,
-        /// Whether a user ended it, and not a timer.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        is_commanded: bool,
     },
     /// The seminar ended, and with it the file.
     SeminarEnd {
-        /// The time of the end, which is equal in all files that name it.
+        /// The time of the end.
         unix_time_ms: u64,
-        /// Whether a user ended it, and not a timer.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        is_commanded: bool,
     },
-    /// Nothing arrived from the speaker from the time of the event on.
+    /// The file lacks everything from the time of the event on, for more than [`MIN_OUTAGE`].
     Outage {
         /// The length of the outage.
         duration_ms: u64,
     },
-    /// The station stopped naming the speaker. A later event or frame continues the turn.
+    /// The file lacks a part of a log, which follows the time of the event.
+    Gap {
+        /// The log.
+        layer: Layer,
+        /// The length of that part.
+        byte_count: u64,
+        /// The time until the log's next record.
+        duration_ms: u64,
+    },
+    /// The turn ended. In a file of format 2, a later event or frame continues it.
     End {
-        /// Whether this followed an outage, so that the speaker may have continued.
+        /// Whether the speaker lost its slot, and did not release it.
         is_cut_off: bool,
     },
+}
+
+/// The ID of a seminar or a turn. JSON has it as 16 hexadecimal digits, or in format 2 as a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "StoredId", try_from = "StoredId")]
+pub struct RecordedId(pub u64);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredId {
+    Text(String),
+    Number(u64),
+}
+
+impl From<RecordedId> for StoredId {
+    fn from(id: RecordedId) -> Self {
+        Self::Text(format!("{:016x}", id.0))
+    }
+}
+
+impl TryFrom<StoredId> for RecordedId {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(id: StoredId) -> Result<Self, Self::Error> {
+        match id {
+            StoredId::Text(text) => u64::from_str_radix(&text, 16).map(Self),
+            StoredId::Number(number) => Ok(Self(number)),
+        }
+    }
 }
 
 /// What a speaker announces.
@@ -79,15 +125,23 @@ pub struct Speaker {
 impl Change {
     /// Returns whether the change holds until the next of its variant.
     pub(crate) fn is_state(&self) -> bool {
-        !matches!(
+        matches!(
             self,
-            Self::SeminarEnd { .. } | Self::Outage { .. } | Self::End { .. }
+            Self::Speaker(_)
+                | Self::Scene(_)
+                | Self::Page(_)
+                | Self::Pointer(_)
+                | Self::Focus(_)
+                | Self::Seminar(_)
         )
     }
 
     /// Returns whether the change is repeated at the end of a finished file, for quick listing.
     pub(crate) fn is_in_summary(&self) -> bool {
-        !matches!(self, Self::Scene(_) | Self::Pointer(_) | Self::Focus(_))
+        !matches!(
+            self,
+            Self::Scene(_) | Self::Page(_) | Self::Pointer(_) | Self::Focus(_)
+        )
     }
 }
 
@@ -123,8 +177,11 @@ mod tests {
 {"time_ms":4,"focus":{"rectangles":[{"top_left":{"x":1,"y":2},"bottom_right":{"x":3,"y":4}}],"labels":["A"],"scene":7}}
 {"time_ms":5,"outage":{"duration_ms":2000}}
 {"time_ms":6,"end":{"is_cut_off":false}}
-{"time_ms":0,"seminar":[7,8]}
-{"time_ms":0,"clock":9}
+{"time_ms":0,"seminar":["00000000000000a7"]}
+{"time_ms":1,"page":3}
+{"time_ms":0,"sender_clock":9}
+{"time_ms":0,"clock_offset":{"turn_id":"ff000000000000a8","ticks":10}}
+{"time_ms":5,"gap":{"layer":"camera","byte_count":7000,"duration_ms":66}}
 {"time_ms":0,"previous_seminar_end":{"unix_time_ms":1000}}
 {"time_ms":6,"seminar_end":{"unix_time_ms":2000}}
 "#;

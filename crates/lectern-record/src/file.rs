@@ -1,188 +1,192 @@
-//! One recording file on disk.
+//! One Matroska file on disk.
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use lectern_types::{LocalTime, MediaKind, OutputFrame};
+use tempfile::TempPath;
 
-use crate::directory::create_directory;
 use crate::element::{Block, SegmentInfo};
-use crate::event::RecordedEvent;
-use crate::event_log::TimedChange;
+use crate::event::{Change, RecordedEvent};
 use crate::muxer::{Muxer, serialize_unfinished_prefix};
 
-/// What is known of a file whether it is open or not.
-struct FileState {
-    path: PathBuf,
-    /// The device of the directory in which the file was created.
-    device: u64,
+/// The end of the name of a file that has not been moved to the recording directory.
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+/// FAT32 has no file of 4 GiB. The margin is for one batch and the index.
+const MAX_FILE_BYTES: u64 = (4 << 30) - (128 << 20);
+/// The logs are the durable copy. This limit only keeps a backlog from delaying their synchronization.
+const MAX_UNSYNCHRONIZED_BYTES: u64 = 4 << 20;
+
+/// A change and its time on the speaker's clock.
+pub(crate) type TimedChange = (LocalTime, Change);
+
+/// A file under a temporary name. Dropping this deletes it.
+pub(crate) struct Draft {
+    pub path: TempPath,
+    pub info: SegmentInfo,
+}
+
+enum Handle {
+    Open(File),
+    /// The file has its index, and may be deleted, moved or unmounted. This has its length.
+    Closed(u64),
+}
+
+/// A file that is valid after every append.
+pub(crate) struct RecordingFile {
+    pub path: PathBuf,
+    handle: Handle,
+    file_id: u64,
+    /// The header, until the first append writes it.
+    unwritten_bytes: Vec<u8>,
     /// The length without the index.
     length: u64,
+    synchronized_length: u64,
     start_time: LocalTime,
     muxer: Muxer,
 }
 
-/// A file that is complete and synchronized to the disk after every append.
-pub(crate) struct RecordingFile {
-    file: File,
-    /// The header, until the first append writes it.
-    unwritten_bytes: Vec<u8>,
-    state: FileState,
-}
-
-/// A finished file without a file descriptor, which may be deleted, moved or unmounted.
-pub(crate) struct ClosedFile {
-    /// The length with the index, and the modification time.
-    version: (u64, SystemTime),
-    state: FileState,
-}
-
-impl ClosedFile {
-    /// Removes the index. Returns `None` unless the path still names the file as it was closed.
-    pub(crate) fn reopen(self) -> Option<RecordingFile> {
-        let file = File::options().write(true).open(&self.state.path).ok()?;
-        if read_version(&file).ok()? != self.version {
-            return None;
-        }
-        // The header stops referring to the index before the index is overwritten.
-        file.write_all_at(&serialize_unfinished_prefix().ok()?, 0)
-            .ok()?;
-        file.sync_data().ok()?;
-        file.set_len(self.state.length).ok()?;
-        Some(RecordingFile {
-            file,
-            unwritten_bytes: Vec::new(),
-            state: self.state,
-        })
-    }
-}
-
 impl RecordingFile {
-    /// Creates a file whose name no other file in `directory` has, and `directory` if necessary.
-    ///
-    /// It has a track for each stream in `frames`, and starts at the capture time `start_time`.
+    /// Creates a temporary file in `directory`, with a track for each stream in `frames`.
     pub(crate) fn create(
         directory: &Path,
-        info: &SegmentInfo<'_>,
+        info: SegmentInfo,
         start_time: LocalTime,
         frames: &[OutputFrame],
-    ) -> io::Result<Self> {
-        let (muxer, header) = Muxer::new(info, &convert_to_blocks(frames, start_time))?;
-        create_directory(directory)?;
-        let (path, file) = create_unique_file(directory, info)?;
-        let directory = File::open(directory)?;
-        directory.sync_all()?;
-        Ok(Self {
-            file,
+    ) -> io::Result<(Self, Draft)> {
+        let (muxer, header) = Muxer::new(&info, &convert_to_blocks(frames, start_time))?;
+        let (file, path) = tempfile::Builder::new()
+            .suffix(TEMPORARY_SUFFIX)
+            .permissions(PermissionsExt::from_mode(0o666))
+            .tempfile_in(directory)
+            // The error names the temporary file, which would change a problem's message each time.
+            .map_err(|error| io::Error::from(error.kind()))?
+            .into_parts();
+        let file = Self {
+            path: path.to_path_buf(),
+            handle: Handle::Open(file),
+            file_id: info.file_id,
             unwritten_bytes: header,
-            state: FileState {
-                path,
-                device: directory.metadata()?.dev(),
-                length: 0,
-                start_time,
-                muxer,
-            },
-        })
+            length: 0,
+            synchronized_length: 0,
+            start_time,
+            muxer,
+        };
+        Ok((file, Draft { path, info }))
     }
 
-    /// Writes the index and closes the file descriptor.
-    pub(crate) fn close(mut self) -> io::Result<ClosedFile> {
-        let (trailer, prefix) = self.state.muxer.serialize_index()?;
-        self.append_durably(&trailer)?;
-        // The file is valid with either prefix, so this write need not be synchronized.
-        self.file.write_all_at(&prefix, 0)?;
-        Ok(ClosedFile {
-            version: read_version(&self.file)?,
-            state: self.state,
-        })
+    pub(crate) fn get_id(&self) -> u64 {
+        self.file_id
     }
 
-    /// Returns whether a disk has been mounted over the file, or its disk has been detached.
-    pub(crate) fn has_disk_changed(&self) -> bool {
-        let metadata = (self.state.path.ancestors().skip(1)).find_map(|path| path.metadata().ok());
-        metadata.is_some_and(|metadata| metadata.dev() != self.state.device)
+    /// Returns whether the file has the tracks and the room for `frames`.
+    pub(crate) fn can_append(&self, frames: &[OutputFrame]) -> bool {
+        self.length < MAX_FILE_BYTES && frames.iter().all(|frame| self.has_track(frame.kind))
     }
 
-    pub(crate) fn has_track(&self, kind: MediaKind) -> bool {
-        self.state.muxer.has_track(kind)
+    fn has_track(&self, kind: MediaKind) -> bool {
+        self.muxer.has_track(kind)
     }
 
-    /// Appends a batch and returns the number of bytes written. After an error the file is closed.
+    /// Appends a batch and returns the number of bytes written. After an error, only dropping is valid.
     pub(crate) fn append_batch(
-        mut self,
+        &mut self,
         frames: &[OutputFrame],
         changes: Vec<TimedChange>,
-    ) -> io::Result<(Self, u64)> {
-        let start_time = self.state.start_time;
+    ) -> io::Result<u64> {
         let events = Vec::from_iter(changes.into_iter().map(|(time, change)| RecordedEvent {
-            time_ms: compute_offset_ms(time, start_time),
+            time_ms: compute_offset_ms(time, self.start_time),
             change,
         }));
         let mut bytes = std::mem::take(&mut self.unwritten_bytes);
-        let blocks = convert_to_blocks(frames, start_time);
-        self.state
-            .muxer
-            .serialize_batch(&blocks, &events, &mut bytes)?;
-        self.append_durably(&bytes)?;
-        if self.state.length == 0 {
-            tracing::info!(path = ?self.state.path, "started a recording");
+        let blocks = convert_to_blocks(frames, self.start_time);
+        self.muxer.serialize_batch(&blocks, &events, &mut bytes)?;
+        self.write_at_end(&bytes)?;
+        self.length += bytes.len() as u64;
+        if self.length > self.synchronized_length + MAX_UNSYNCHRONIZED_BYTES {
+            self.synchronize()?;
         }
-        self.state.length += bytes.len() as u64;
-        Ok((self, bytes.len() as u64))
+        Ok(bytes.len() as u64)
     }
 
-    /// Writes all of `bytes` at the end of the file, or none.
-    fn append_durably(&self, bytes: &[u8]) -> io::Result<()> {
-        self.write_and_synchronize(bytes).or_else(|error| {
-            match self.state.length {
-                0 => std::fs::remove_file(&self.state.path)?,
-                length => self.file.set_len(length)?,
-            }
-            Err(error)
-        })
+    /// Makes what has been appended durable.
+    pub(crate) fn synchronize(&mut self) -> io::Result<()> {
+        self.synchronized_length = self.length;
+        match &self.handle {
+            Handle::Open(file) => file.sync_all(),
+            Handle::Closed(_) => Ok(()),
+        }
     }
 
-    fn write_and_synchronize(&self, bytes: &[u8]) -> io::Result<()> {
-        let (duration_offset, duration_bytes) = self.state.muxer.get_duration_field();
-        self.file.write_all_at(bytes, self.state.length)?;
-        self.file.write_all_at(&duration_bytes, duration_offset)?;
-        self.file.sync_data()?;
-        // Writes to a deleted file succeed, and its disk space stays allocated until it is closed.
-        if self.file.metadata()?.nlink() == 0 {
-            let message = format!("the open file {:?} was deleted", self.state.path);
-            return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    /// Writes the index and closes the file descriptor. A later append removes the index again.
+    pub(crate) fn close(&mut self) -> io::Result<()> {
+        if let Handle::Open(_) = self.handle {
+            let (trailer, prefix) = self.muxer.serialize_index()?;
+            self.write_at_end(&trailer)?;
+            self.synchronize()?;
+            // The file is valid with either prefix, so this write need not be synchronized.
+            self.open_file()?.write_all_at(&prefix, 0)?;
+            self.handle = Handle::Closed(self.length + trailer.len() as u64);
         }
         Ok(())
     }
+
+    /// Writes all of `bytes` at the end of the file, or none.
+    fn write_at_end(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (duration_offset, duration_bytes) = self.muxer.get_duration_field();
+        let length = self.length;
+        let file = self.open_file()?;
+        (file.write_all_at(bytes, length)).inspect_err(|_| _ = file.set_len(length))?;
+        file.write_all_at(&duration_bytes, duration_offset)?;
+        // Writes to a deleted file succeed, and its disk space stays allocated until it is closed.
+        match file.metadata()?.nlink() {
+            0 => Err(self.build_missing_error()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless a closed file is as it was closed.
+    fn open_file(&mut self) -> io::Result<&File> {
+        if let Handle::Closed(length) = self.handle {
+            let file = File::options().read(true).write(true).open(&self.path);
+            let is_unchanged = |file: &File| {
+                file.metadata()
+                    .is_ok_and(|metadata| metadata.len() == length)
+                    && crate::read_file_id(file).is_ok_and(|id| id == Some(self.file_id))
+            };
+            let file =
+                (file.ok().filter(is_unchanged)).ok_or_else(|| self.build_missing_error())?;
+            // The header stops referring to the index before the index is overwritten.
+            file.write_all_at(&serialize_unfinished_prefix()?, 0)?;
+            file.sync_all()?;
+            file.set_len(self.length)?;
+            self.handle = Handle::Open(file);
+        }
+        match &self.handle {
+            Handle::Open(file) => Ok(file),
+            Handle::Closed(_) => unreachable!("the file was opened"),
+        }
+    }
+
+    fn build_missing_error(&self) -> io::Error {
+        let message = format!("the unfinished file {:?} was deleted or changed", self.path);
+        io::Error::new(io::ErrorKind::NotFound, message)
+    }
 }
 
-/// Creates an empty file that is named after `info`, with a numeric suffix if that name exists.
-pub(crate) fn create_unique_file(
-    directory: &Path,
-    info: &SegmentInfo<'_>,
-) -> io::Result<(PathBuf, File)> {
+/// Returns the names that a file may have, in the order of preference. They never end.
+pub(crate) fn iter_file_names(info: &SegmentInfo) -> impl Iterator<Item = String> + use<> {
     // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
     let date = humantime::format_rfc3339_seconds(info.start_time.max(SystemTime::UNIX_EPOCH));
     let stem = format!("{date}_{}", info.speaker_name)
         .replace(|character| !unicode_ident::is_xid_continue(character), "-");
-    let mut path = directory.join(format!("{stem}.mkv"));
-    let mut suffix = 1;
-    let file = loop {
-        match File::create_new(&path) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => suffix += 1,
-            result => break result?,
-        }
-        path.set_file_name(format!("{stem}_{suffix}.mkv"));
-    };
-    Ok((path, file))
-}
-
-fn read_version(file: &File) -> io::Result<(u64, SystemTime)> {
-    let metadata = file.metadata()?;
-    Ok((metadata.len(), metadata.modified()?))
+    (1..).map(move |suffix: u64| match suffix {
+        1 => format!("{stem}.mkv"),
+        _ => format!("{stem}_{suffix}.mkv"),
+    })
 }
 
 fn compute_offset_ms(time: LocalTime, start_time: LocalTime) -> u64 {

@@ -1,7 +1,9 @@
-//! Crash-safe recording of a seminar without re-encoding.
+//! Crash-safe storage of a lesson's logs, and its Matroska files.
 //!
-//! Each grant becomes one Matroska file, which is valid after every write. [`Recorder`] writes the
-//! files, and [`read_summary`] and [`read_contents`] read them, whichever release wrote them.
+//! A station writes the logs through [`LogFiles`]. The [`Recorder`]'s thread makes them durable, and
+//! projects each turn into Matroska files, which are valid after every write and are replaced when
+//! repair has filled their gaps. [`read_summary`] and [`read_contents`] read such files, whichever
+//! release wrote them.
 
 mod bitstream;
 mod chain;
@@ -9,32 +11,31 @@ mod checksum;
 mod directory;
 mod element;
 mod event;
-mod event_log;
 mod file;
+mod logs;
+mod manifest;
 mod muxer;
-mod queue;
+mod projection;
 mod reader;
 mod recorder;
-mod recording;
-mod redating;
-mod reorder;
 mod repeater;
-mod seminar_end;
 mod skip_frame;
 mod status;
-mod stream_context;
-mod wall_clock;
-mod writer;
+mod store;
+mod turn_files;
+mod worker;
 
 pub use directory::{is_invalid_path, probe_directory};
 pub use element::Block;
-pub use event::{Change, RecordedEvent, Speaker};
-pub use event_log::MIN_OUTAGE;
+pub use event::{Change, MIN_OUTAGE, RecordedEvent, RecordedId, Speaker};
+pub use logs::state::LogState;
+pub use logs::{LOG_DIRECTORY_NAME, StoredLog, TurnRanges, read_stored_logs};
 pub use muxer::serialize_clip;
 pub use reader::{
-    FileContents, FileSummary, ShownTitle, StoredFrame, is_unfinished, read_contents, read_summary,
+    ClockOffset, FileContents, FileSummary, ShownTitle, StoredFrame, is_unfinished, read_contents,
+    read_file_id, read_summary,
 };
 pub use recorder::{RecordError, Recorder};
-pub use recording::MIN_BACKLOG_DURATION;
 pub use skip_frame::is_skip_frame;
 pub use status::RecordingStatus;
+pub use store::{LogFiles, LogStore};

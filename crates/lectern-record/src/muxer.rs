@@ -53,7 +53,7 @@ pub(crate) struct Muxer {
 
 impl Muxer {
     /// Returns a muxer and the header, with one track for each stream with a keyframe in `blocks`.
-    pub(crate) fn new(info: &SegmentInfo<'_>, blocks: &[Block<'_>]) -> io::Result<(Self, Vec<u8>)> {
+    pub(crate) fn new(info: &SegmentInfo, blocks: &[Block<'_>]) -> io::Result<(Self, Vec<u8>)> {
         // Some players show the first video track, and others the one with the default flag.
         let has_screen = blocks.iter().any(|block| block.kind == MediaKind::Screen);
         let (kinds, entries): (Vec<_>, Vec<_>) =
@@ -195,18 +195,6 @@ pub(crate) fn serialize_unfinished_prefix() -> io::Result<Vec<u8>> {
     serialize_prefix(UNKNOWN_SIZE, &[])
 }
 
-/// Returns the file offset and the bytes of Info with its checksum, in a file that lasts `duration_ms`.
-pub(crate) fn serialize_info(
-    info: &SegmentInfo<'_>,
-    duration_ms: u64,
-) -> io::Result<(u64, Vec<u8>)> {
-    let (mut muxer, _) = Muxer::new(info, &[])?;
-    muxer.duration_ms = duration_ms;
-    let (duration_offset, duration_bytes) = muxer.get_duration_field();
-    let offset = duration_offset - muxer.info_prefix.len() as u64;
-    Ok((offset, [muxer.info_prefix, duration_bytes].concat()))
-}
-
 /// Returns the bytes before Info. They are within one disk sector, which is replaced atomically.
 fn serialize_prefix(segment_size: u64, seek_head: &[u8]) -> io::Result<Vec<u8>> {
     const VOID_HEADER_BYTES: usize = 2;
@@ -222,8 +210,9 @@ fn serialize_prefix(segment_size: u64, seek_head: &[u8]) -> io::Result<Vec<u8>> 
 /// Returns a Matroska file of `blocks`, which are in decoding order and start with a keyframe.
 pub fn serialize_clip(blocks: &[Block<'_>]) -> io::Result<Vec<u8>> {
     let info = SegmentInfo {
-        speaker_name: "clip",
+        speaker_name: "clip".into(),
         turn_id: 0,
+        file_id: 0,
         start_time: SystemTime::UNIX_EPOCH,
     };
     let (mut muxer, mut bytes) = Muxer::new(&info, blocks)?;

@@ -16,7 +16,7 @@ const FRAME_INTERVAL: Duration = Duration::from_millis(100);
 /// One repetition in this many is the keyframe itself, because players seek to keyframes.
 const KEYFRAME_PERIOD: u32 = 50;
 /// Bounds the size of one write. The rest of a longer time without any media remains a gap.
-const MAX_FILL_DURATION: Duration = Duration::from_secs(600);
+const MAX_FILL_DURATION: Duration = Duration::from_secs(60);
 /// The resolution of the file's timestamps.
 const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -49,16 +49,16 @@ impl ScreenRepeater {
         }
     }
 
-    /// Appends to `output` the repetitions that precede the received `frame`, and then `frame`,
-    /// at no earlier time than `min_time`.
-    pub(crate) fn append_frame(
-        &mut self,
-        mut frame: OutputFrame,
-        min_time: LocalTime,
-        output: &mut Vec<OutputFrame>,
-    ) {
-        self.repeat_until(frame.capture_time.max(min_time), output);
-        self.min_capture_time = self.min_capture_time.max(Some(min_time));
+    /// Leaves the time until `end_time` without repetitions, because the screen is unknown there.
+    pub(crate) fn skip_until(&mut self, end_time: LocalTime) {
+        if let Some(repetition) = &mut self.repetition {
+            repetition.next_time = repetition.next_time.max(end_time);
+        }
+    }
+
+    /// Appends to `output` the repetitions that precede the received `frame`, and then `frame`.
+    pub(crate) fn append_frame(&mut self, mut frame: OutputFrame, output: &mut Vec<OutputFrame>) {
+        self.repeat_until(frame.capture_time, output);
         if let Some(repetition) = self.repetition.take()
             && repetition.keyframe_distance > 0
             && frame.reference_distance > 0

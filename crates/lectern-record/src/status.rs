@@ -3,10 +3,13 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+/// A fault that lasts is reported again within this time.
+const ERROR_LIFETIME: Duration = Duration::from_secs(5);
+
 /// The health of a [`Recorder`](crate::Recorder).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecordingStatus {
-    /// Bytes synchronized to the disk.
+    /// Bytes written to the logs and the Matroska files.
     pub written_bytes: u64,
     /// Frames that were not recorded because the disk was too slow or failed, or they were invalid.
     pub dropped_frame_count: u64,
@@ -22,8 +25,9 @@ pub struct RecordingStatus {
 struct State {
     status: RecordingStatus,
     backlog_start_time: Option<Instant>,
+    error_time: Option<Instant>,
     operation_count: u64,
-    /// The error of the disk, if the writer has ended with frames that it did not take.
+    /// The error of the disk, if the thread has ended with a state that it could not store.
     exit_error: Option<String>,
 }
 
@@ -36,12 +40,16 @@ impl SharedStatus {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(crate) fn get_snapshot(&self) -> RecordingStatus {
+    /// `commit_time` is that of the oldest write that waits for the recorder's thread.
+    pub(crate) fn get_snapshot(&self, commit_time: Option<Instant>) -> RecordingStatus {
         let state = self.lock_state();
+        let start_time = state
+            .backlog_start_time
+            .into_iter()
+            .chain(commit_time)
+            .min();
         RecordingStatus {
-            backlog: state
-                .backlog_start_time
-                .map_or(Duration::ZERO, |time| time.elapsed()),
+            backlog: start_time.map_or(Duration::ZERO, |time| time.elapsed()),
             ..state.status.clone()
         }
     }
@@ -50,11 +58,24 @@ impl SharedStatus {
         self.lock_state().status.written_bytes += byte_count;
     }
 
-    pub(crate) fn record_failure(&self, dropped_frame_count: usize, error: Option<String>) {
-        let status = &mut self.lock_state().status;
+    pub(crate) fn record_failure(&self, dropped_frame_count: usize, error: String) {
+        let State {
+            status, error_time, ..
+        } = &mut *self.lock_state();
+        *error_time = Some(Instant::now());
         status.dropped_frame_count += dropped_frame_count as u64;
         status.failure_count += 1;
-        status.error = error;
+        status.error = Some(error);
+    }
+
+    /// Counts a failure that a recent error has caused, or else a slow disk.
+    pub(crate) fn record_dropped_frames(&self, frame_count: usize) {
+        let mut state = self.lock_state();
+        if (state.error_time).is_none_or(|time| time.elapsed() > ERROR_LIFETIME) {
+            state.status.error = None;
+        }
+        state.status.dropped_frame_count += frame_count as u64;
+        state.status.failure_count += 1;
     }
 
     /// Returns a number that grows as long as the disk makes progress.
@@ -62,10 +83,11 @@ impl SharedStatus {
         self.lock_state().operation_count
     }
 
-    pub(crate) fn record_operation_start(&self, backlog_start_time: Instant) {
+    /// Publishes the backlog before an operation that may block. By default it starts now.
+    pub(crate) fn record_operation_start(&self, backlog_start_time: Option<Instant>) {
         let mut state = self.lock_state();
         state.operation_count += 1;
-        state.backlog_start_time = Some(backlog_start_time);
+        state.backlog_start_time = backlog_start_time.or_else(|| Some(Instant::now()));
     }
 
     pub(crate) fn set_exit_error(&self, error: Option<String>) {
@@ -76,7 +98,7 @@ impl SharedStatus {
         self.lock_state().exit_error.clone()
     }
 
-    pub(crate) fn set_backlog_start_time(&self, time: Option<Instant>) {
-        self.lock_state().backlog_start_time = time;
+    pub(crate) fn record_operation_end(&self) {
+        self.lock_state().backlog_start_time = None;
     }
 }

@@ -15,7 +15,7 @@ use crate::deck::DeckService;
 use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
-use crate::mounts::{MountWatcher, finish_recording, start_watching};
+use crate::mounts::{MountWatcher, start_watching};
 use crate::shared::Shared;
 use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -154,18 +154,17 @@ impl Daemon {
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);
         }
-        let (event_sink, feed) = self.shared.access_driver(|driver| {
+        let (mut event_sink, lesson) = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.station.request_write();
             driver.check_health(driver.clock.read_time());
-            (driver.event_sink.take(), driver.take_recorder())
+            driver.flush_output();
+            (driver.event_sink.take(), driver.lesson.take())
         });
         self.shared.start_saving_missing_deck();
         // This waits for the disk, so it happens outside the lock.
         let state_directory = &self.shared.state_directory;
-        let result = feed.map_or(Ok(()), |mut feed| {
-            finish_recording(&mut feed.recorder, state_directory)
-        });
+        let result = lesson.map_or(Ok(()), |lesson| lesson.finish_recording(&mut event_sink));
         drop(event_sink);
         let move_result = self.mount_watcher.finish_moves();
         state_directory.get_monitor().wait_for_operations();

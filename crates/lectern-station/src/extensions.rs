@@ -1,12 +1,15 @@
 //! What the program that runs a station can plug into it.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use lectern_codec::{Capture, Picture, SourceFactory};
-use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
+use lectern_types::{
+    EncodedPage, Event, FrameIndex, GrantId, InputFrame, LogChunk, LogId, MediaKind,
+};
 
 use crate::clock::Micros;
 
@@ -63,6 +66,12 @@ pub trait EventSink: Send {
         frame: &InputFrame,
         assignment: Option<(GrantId, FrameIndex)>,
     );
+
+    /// Records bytes that the station has appended to its own logs.
+    fn record_lesson_chunk(&mut self, _now: Micros, _chunk: &LogChunk) {}
+
+    /// Records that the station has held `range` of `log` since `now`, or found it on its disk then.
+    fn record_lesson_range(&mut self, _now: Micros, _log: LogId, _range: Range<u64>) {}
 
     /// Records that the station is running, twice a second. An error is listed as a problem.
     fn record_heartbeat(&mut self, now: Micros, local_drop_count: u64) -> io::Result<()>;

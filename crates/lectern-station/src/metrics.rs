@@ -121,10 +121,11 @@ fn render_files(files: &FilesView) -> String {
 }
 
 fn render_recording(stats: RecordingStats) -> String {
+    let (lesson, missing) = (stats.lesson, stats.lesson.missing_bytes);
     [
         render_scalar(
             "recording_written_bytes_total",
-            "Bytes of recordings synchronized to the disk.",
+            "Bytes written to the logs and the Matroska files.",
             stats.written_bytes,
         ),
         render_scalar(
@@ -136,6 +137,36 @@ fn render_recording(stats: RecordingStats) -> String {
             "recording_backlog_seconds",
             "Age of the oldest frame that is not yet synchronized to the disk.",
             stats.backlog_ms as f64 / 1e3,
+        ),
+        render_family(
+            "lesson_missing_bytes",
+            "Gaps in the logs of the newest seminar.",
+            "layer",
+            [
+                ("base", missing.base),
+                ("screen", missing.screen),
+                ("camera", missing.camera),
+            ],
+        ),
+        render_scalar(
+            "lesson_repair_progress_ratio",
+            "Share of the repair of those gaps that has arrived.",
+            lesson.repair_progress,
+        ),
+        render_scalar(
+            "lesson_repaired_bytes_total",
+            "Bytes that repair has restored.",
+            lesson.repaired_bytes,
+        ),
+        render_scalar(
+            "lesson_repair_read_bytes_total",
+            "Bytes read from the logs to send and to solve repair.",
+            lesson.repair_read_bytes,
+        ),
+        render_scalar(
+            "lesson_sent_repair_packets_total",
+            "Repair packets built for sending.",
+            lesson.sent_repair_packet_count,
         ),
     ]
     .concat()

@@ -6,6 +6,8 @@ use lectern_record::RecordingStatus;
 use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet, SceneId};
 use serde::{Deserialize, Serialize};
 
+use crate::LessonProgress;
+
 /// The newest picture that a station has sent as its screen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SentScreen {
@@ -38,6 +40,9 @@ pub struct StationStatus {
     pub local_drop_count: u64,
     /// The recorder's counters, if the station records.
     pub recording: Option<RecordingStats>,
+    /// Whether a station is sending repair, which shows that it records every speaker.
+    #[serde(default)]
+    pub is_lesson_repaired: bool,
     /// The faults that are present now.
     pub problems: Vec<Problem>,
 }
@@ -45,17 +50,21 @@ pub struct StationStatus {
 /// The counters of a station that records.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RecordingStats {
-    /// Bytes synchronized to the disk.
+    /// Bytes written to the logs and the Matroska files.
     pub written_bytes: u64,
     /// Frames that were not recorded because the disk was too slow or failed.
     pub dropped_frame_count: u64,
     /// The age of the oldest frame that is not yet synchronized to the disk.
     pub backlog_ms: u64,
+    /// What is missing, and how far its repair is.
+    #[serde(flatten)]
+    pub lesson: LessonProgress,
 }
 
-impl From<RecordingStatus> for RecordingStats {
-    fn from(status: RecordingStatus) -> Self {
+impl RecordingStats {
+    pub(crate) fn new(status: RecordingStatus, lesson: LessonProgress) -> Self {
         Self {
+            lesson,
             written_bytes: status.written_bytes,
             dropped_frame_count: status.dropped_frame_count,
             backlog_ms: status.backlog.as_millis() as u64,

@@ -70,7 +70,10 @@ fn list_recordings(directory: &Path) -> io::Result<BTreeMap<StationIndex, Vec<Pa
             .strip_prefix("station-")?
             .parse()
             .ok()?;
-        Some(list_entries(&path).map(|paths| (station, paths)))
+        let is_matroska = |path: &PathBuf| path.extension().is_some_and(|suffix| suffix == "mkv");
+        let paths =
+            list_entries(&path).map(|paths| paths.into_iter().filter(is_matroska).collect());
+        Some(paths.map(|paths| (station, paths)))
     };
     list_entries(directory)?
         .into_iter()

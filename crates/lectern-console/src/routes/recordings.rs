@@ -120,6 +120,8 @@ fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
         "size_bytes": seminar.count_bytes(),
         "recording": seminar.is_growing(),
         "lost_ms": seminar.compute_lost_ms(),
+        "missing_sound_ms": seminar.compute_missing_sound_ms(),
+        "missing_picture_bytes": seminar.compute_missing_picture_bytes(),
         "outage_count": seminar.outages.len(),
         "cut_off": seminar.is_cut_off(),
         "video": match video {

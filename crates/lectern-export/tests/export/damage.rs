@@ -20,7 +20,6 @@ fn record_talk() -> TempDir {
     script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 1), "");
     let source = "testsrc2=s=160x90:r=5:d=1,noise=alls=60:allf=t";
     script.add_media(0, MediaKind::Screen, 0, source, "-g 3 -bf 0 -qp 20");
-    script.start_turn(0, 0);
     script.end_turn(1000, 0);
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());

@@ -31,14 +31,11 @@ fn record_talk() -> (TempDir, Vec<u8>) {
         "color=lime:s=64x36:r=10:d=14",
         "-g 20",
     );
-    script.start_turn(0, 0);
     script.end_turn(14_000, 0);
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
-    let path = &find_only_seminar(directory.path()).files[0].path;
-    let bytes = fs::read(path).unwrap();
-    fs::remove_file(path).unwrap();
-    (directory, bytes)
+    let bytes = fs::read(&find_only_seminar(directory.path()).files[0].path).unwrap();
+    (tempfile::tempdir().unwrap(), bytes)
 }
 
 fn count_entries(directory: &Path) -> usize {
@@ -242,8 +239,6 @@ fn second_recording_of_a_turn_doubles_neither_its_voice_nor_its_camera() {
     });
     for (directory, script) in directories.iter().zip(scripts) {
         script.record_to(directory.path());
-        // The campuses' clocks differ by this.
-        std::thread::sleep(Duration::from_millis(600));
     }
     let path = &find_only_seminar(directories[1].path()).files[0].path;
     fs::copy(path, directories[0].path().join("other campus.mkv")).unwrap();
@@ -252,30 +247,6 @@ fn second_recording_of_a_turn_doubles_neither_its_voice_nor_its_camera() {
     assert_eq!(video.find_onsets_s(0).len(), 1);
     // Two tiles would have their margins in the center.
     assert_eq!(video.read_color(15.0, (960, 540)), "lime");
-}
-
-#[test]
-fn second_recording_of_a_turn_is_aligned_although_its_clock_is_ahead() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut script = Script::default();
-    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
-    script.add_slide(0, 1, "red", "64x36");
-    script.add_slide(3000, 2, "lime", "64x36");
-    script.record_to(directory.path());
-    let mut seminar = find_only_seminar(directory.path());
-    let mut other_file = seminar.files[0].clone();
-    other_file.summary.start_time += Duration::from_secs(4);
-    seminar.files.push(other_file);
-    seminar.duration_ms += 4000;
-    let job = ExportJob::start(seminar, build_options(directory.path())).unwrap();
-    let report = job.wait_for_result().unwrap();
-    let chapter_times_s = Vec::from_iter(
-        report
-            .chapters
-            .iter()
-            .map(|chapter| chapter.start_ms / 1000),
-    );
-    assert_eq!((report.video_ms / 1000, chapter_times_s), (8, vec![0, 3]));
 }
 
 #[test]
@@ -289,120 +260,34 @@ fn intact_copy_is_used_in_place_of_its_damaged_original() {
 }
 
 #[test]
-fn seminar_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut script = Script::default();
-    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
-    script.record_to(directory.path());
-    let mut seminar = find_only_seminar(directory.path());
-    let mut file = seminar.files[0].clone();
-    file.summary.start_time += Duration::from_secs(4);
-    file.summary.clock_id = file.summary.clock_id.map(|id| !id);
-    seminar.files.push(file);
-    seminar.duration_ms += 4000;
-    let options = build_options(directory.path());
-    let job = ExportJob::start(seminar, options.clone()).unwrap();
-    job.wait_for_result().unwrap();
-    assert_eq!(Video(options.output).find_onsets_s(0).len(), 1);
-}
-
-#[test]
-fn files_of_two_campuses_are_listed_with_their_alignment() {
-    let [directory, second_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    for directory in [&directory, &second_directory] {
+fn files_of_two_campuses_fill_each_others_gaps_and_are_listed_once() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for (index, lost_ms) in [2000..6000, 0..2000].into_iter().enumerate() {
         let mut script = Script::default();
-        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
-        script.record_to(directory.path());
-        // The campuses' clocks differ by this.
-        std::thread::sleep(Duration::from_millis(600));
+        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
+        script.add_slide(0, 1, "red", "64x36");
+        script.add_slide(3000, 2, "lime", "64x36");
+        script.lost_ms[0].push(lost_ms);
+        // Only the second campus has the question, and the speakers' clocks had been set by then.
+        if index == 1 {
+            script.add_media(1, MediaKind::Audio, 2000, &format_beeps(1, 2), "");
+            script.wall_offsets_ms = [4000, 60_000];
+        }
+        script.record_to(directories[index].path());
     }
-    let path = &find_only_seminar(second_directory.path()).files[0].path;
-    fs::copy(path, directory.path().join("other campus.mkv")).unwrap();
-    let (_, report) = Video::export_directory(directory.path());
-    assert_eq!(report.video_ms / 1000, 2);
-    let seminar = find_only_seminar(directory.path());
+    let directory = directories[0].path();
+    assert_eq!(find_only_seminar(directory).compute_lost_ms() / 1000, 4);
+    for file in find_only_seminar(directories[1].path()).files {
+        fs::copy(&file.path, directory.join(file.path.file_name().unwrap())).unwrap();
+    }
+    let seminar = find_only_seminar(directory);
+    assert_eq!((seminar.duration_ms / 1000, seminar.outages), (8, vec![]));
+    let (video, report) = Video::export_directory(directory);
+    assert_eq!(report.video_ms, seminar.duration_ms);
+    assert_times(&video.find_onsets_s(0), &[1.0, 3.0, 5.0, 7.0], 0.03);
+    assert_times(&video.find_onsets_s(1), &[3.0], 0.03);
     assert_eq!(
-        seminar.duration_ms, report.video_ms,
-        "the list is not aligned"
+        [1.0, 4.0].map(|time_s| video.read_color(time_s, (768, 540))),
+        ["red", "lime"]
     );
-}
-
-#[test]
-fn clip_that_is_played_again_after_a_restart_of_the_recorder_is_exported_twice() {
-    let directory = tempfile::tempdir().unwrap();
-    for _ in 0..2 {
-        let mut script = Script::default();
-        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
-        script.record_to(directory.path());
-    }
-    let (video, _) = Video::export_directory(directory.path());
-    assert_eq!(video.find_onsets_s(0).len(), 2);
-}
-
-/// Two campuses record a lecture, and only the second, whose clock is 4 s ahead, a question at 2 s.
-///
-/// Returns the time of the question in the video of both.
-fn export_question_of_the_second_campus(has_clock_ids: bool) -> f64 {
-    let [directory, second_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [mut seminar, second_seminar] =
-        [(&directory, false), (&second_directory, true)].map(|(directory, has_question)| {
-            let mut script = Script::default();
-            script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
-            if has_question {
-                script.add_media(1, MediaKind::Audio, 2000, &format_beeps(1, 2), "");
-            }
-            script.record_to(directory.path());
-            find_only_seminar(directory.path())
-        });
-    for mut file in second_seminar.files {
-        let offset = file
-            .summary
-            .start_time
-            .duration_since(second_seminar.start_time);
-        file.summary.start_time = seminar.start_time + offset.unwrap() + Duration::from_secs(4);
-        file.summary.clock_id.take_if(|_| !has_clock_ids);
-        seminar.files.push(file);
-    }
-    let options = build_options(directory.path());
-    let job = ExportJob::start(seminar, options.clone()).unwrap();
-    job.wait_for_result().unwrap();
-    let video = Video(options.output);
-    video.find_onsets_s(1)[0] - video.find_onsets_s(0)[0]
-}
-
-#[test]
-fn turn_that_only_the_second_campus_recorded_moves_with_its_other_files() {
-    let time_s = export_question_of_the_second_campus(true);
-    assert!(
-        (1.0..4.0).contains(&time_s),
-        "the question is at {time_s} s"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the question is at")]
-fn known_issue_turn_that_only_a_second_campus_of_0_4_0_recorded_keeps_its_clock() {
-    let time_s = export_question_of_the_second_campus(false);
-    assert!(
-        (1.0..4.0).contains(&time_s),
-        "the question is at {time_s} s"
-    );
-}
-
-#[test]
-fn turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut script = Script::default();
-    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
-    script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 2), "");
-    script.record_to(directory.path());
-    let mut seminar = find_only_seminar(directory.path());
-    for mut file in seminar.files.clone() {
-        file.summary.start_time += Duration::from_secs(4);
-        seminar.files.push(file);
-    }
-    let options = build_options(directory.path());
-    let job = ExportJob::start(seminar, options.clone()).unwrap();
-    job.wait_for_result().unwrap();
-    assert_eq!(Video(options.output).find_onsets_s(1).len(), 1);
 }

@@ -2,6 +2,8 @@
 
 #[path = "../../../lectern-record/tests/support/encoding.rs"]
 mod encoding;
+#[path = "../../../lectern-record/tests/support/logs.rs"]
+mod logs;
 
 mod damage;
 mod directory;

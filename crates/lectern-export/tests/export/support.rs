@@ -1,16 +1,18 @@
 //! Scripted recordings, and measurements of a video.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use lectern_export::{Catalog, ExportJob, ExportOptions, ExportReport, Seminar};
-use lectern_record::Recorder;
 use lectern_rtp::convert_to_ticks;
 use lectern_types::*;
+use lectern_wire::lesson::record::{ClockSample, RecordContent, Status};
 use serde_json::Value;
 
 use crate::encoding::{encode_with_ffmpeg, run_tool};
+use crate::logs::{TestStore, TurnLogs};
 
 pub const NAMES: [&str; 2] = ["Namur", "Liège {\\an8}"];
 
@@ -25,11 +27,21 @@ fn convert_to_time(time_ms: u64) -> LocalTime {
     LocalTime::default() + Duration::from_millis(time_ms)
 }
 
-/// The outputs of a station, which [`Self::record_to`] sorts by time.
+type Action = Box<dyn FnOnce(&mut TurnLogs, LocalTime)>;
+
+/// What two speakers log, which [`Self::record_to`] sorts by time.
 #[derive(Default)]
 pub struct Script {
     pub frames: Vec<OutputFrame>,
-    views: Vec<(LocalTime, FloorView, StateView)>,
+    /// The times of each speaker that the station lacks.
+    pub lost_ms: [Vec<Range<u64>>; 2],
+    /// How far each speaker's wall clock is ahead.
+    pub wall_offsets_ms: [u64; 2],
+    /// Whether the screen of slot 0 is a deck, whose page indices are the scenes.
+    pub has_deck: bool,
+    /// Is added to the nonces, which makes the turns other ones.
+    pub nonce_offset: u64,
+    actions: Vec<(LocalTime, usize, Action)>,
 }
 
 impl Script {
@@ -58,53 +70,77 @@ impl Script {
             SceneId(scene);
     }
 
-    /// Changes the views at `time_ms`, which follows that of the previous change.
-    pub fn change_views(
+    pub fn change_status(
         &mut self,
         time_ms: u64,
-        change: impl FnOnce(&mut FloorView, &mut StateView),
+        slot_index: usize,
+        change: impl FnOnce(&mut Status) + 'static,
     ) {
-        let (_, mut floor, mut state) = self.views.last().cloned().unwrap_or_default();
-        change(&mut floor, &mut state);
-        self.views.push((convert_to_time(time_ms), floor, state));
+        self.add_action(time_ms, slot_index, |logs, time| {
+            change(&mut logs.status);
+            logs.add_status(time);
+        });
     }
 
-    pub fn start_turn(&mut self, time_ms: u64, slot_index: usize) {
-        let holder = Holder {
-            grant: get_grant(slot_index),
-            name: NAMES[slot_index].into(),
-        };
-        self.change_views(time_ms, |floor, _| {
-            floor.slots[slot_index] = SlotState::Held(holder)
+    pub fn add_event(&mut self, time_ms: u64, slot_index: usize, content: RecordContent) {
+        self.add_action(time_ms, slot_index, |logs, time| {
+            logs.add_record(Layer::Base, time, content)
         });
     }
 
     pub fn end_turn(&mut self, time_ms: u64, slot_index: usize) {
-        self.change_views(time_ms, |floor, _| {
-            floor.slots[slot_index] = SlotState::Unknown
-        });
+        self.add_action(time_ms, slot_index, TurnLogs::add_end);
     }
 
-    pub fn record_to(self, directory: &Path) {
-        // A B-frame is output after the frames on which it depends.
+    fn add_action(
+        &mut self,
+        time_ms: u64,
+        slot_index: usize,
+        action: impl FnOnce(&mut TurnLogs, LocalTime) + 'static,
+    ) {
+        (self.actions).push((convert_to_time(time_ms), slot_index, Box::new(action)));
+    }
+
+    pub fn record_to(mut self, directory: &Path) {
+        // A B-frame is logged after the frames on which it depends.
         let mut output_times = [[LocalTime::default(); 3]; 2];
-        let mut frames = Vec::from_iter(self.frames.into_iter().map(|frame| {
-            let time = &mut output_times[frame.grant.slot.index()][frame.kind as usize];
+        for frame in self.frames {
+            let slot_index = frame.grant.slot.index();
+            let time = &mut output_times[slot_index][frame.kind as usize];
             *time = frame.capture_time.max(*time);
-            (*time, frame)
-        }));
-        frames.sort_by_key(|(time, _)| *time);
-        let recorder = Recorder::start(directory).unwrap();
-        let mut views = self.views.iter().peekable();
-        for (now, frame) in frames {
-            while let Some((time, floor, state)) = views.next_if(|view| view.0 <= now) {
-                recorder.record_views(*time, floor, state);
-            }
-            recorder.record_frame(now, &NAMES[frame.grant.slot.index()].into(), &frame);
+            let page = (self.has_deck && frame.kind == MediaKind::Screen).then_some(PagePosition {
+                deck_id: 1,
+                page_index: frame.scene.0.into(),
+                page_count: 99,
+            });
+            let add_frame = move |logs: &mut TurnLogs, _| logs.add_frame(&frame, page);
+            self.actions.push((*time, slot_index, Box::new(add_frame)));
         }
-        for (time, floor, state) in views {
-            recorder.record_views(*time, floor, state);
+        self.actions.sort_by_key(|(time, ..)| *time);
+        let grants = [0, 1].map(|index| GrantId {
+            nonce: get_grant(index).nonce + self.nonce_offset,
+            ..get_grant(index)
+        });
+        let mut logs = [0, 1].map(|index| TurnLogs::new(grants[index], NAMES[index]));
+        for (logs, offset_ms) in logs.iter_mut().zip(self.wall_offsets_ms) {
+            logs.unix_origin_ms += offset_ms;
         }
+        for (time, slot_index, action) in self.actions {
+            // Both speakers have the same media clock, and the guest has heard the lecturer's.
+            logs[1].status.clock_samples = vec![ClockSample {
+                grant: grants[0],
+                time: time.into(),
+            }];
+            action(&mut logs[slot_index], time);
+        }
+        let mut store = TestStore::open(directory);
+        for (logs, lost_ms) in logs.iter().zip(&self.lost_ms) {
+            store.store_records(logs, |record| {
+                let time_ms = record.time.as_micros() as u64 / 1000;
+                !lost_ms.iter().any(|range| range.contains(&time_ms))
+            });
+        }
+        store.recorder.finish_recording().unwrap();
     }
 }
 

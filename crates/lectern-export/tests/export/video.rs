@@ -2,11 +2,10 @@
 
 use lectern_export::Outage;
 use lectern_types::*;
+use lectern_wire::lesson::record::RecordContent;
 
 use crate::encoding::AV1_OPTIONS;
-use crate::support::{
-    NAMES, Script, Video, assert_times, find_only_seminar, format_beeps, get_grant,
-};
+use crate::support::{NAMES, Script, Video, assert_times, find_only_seminar, format_beeps};
 
 const STAGE_CENTER: (u32, u32) = (768, 540);
 /// Inside a 16:9 screen, and beside a 4:3 one.
@@ -15,16 +14,6 @@ const FIRST_TILE: (u32, u32) = (1728, 260);
 const SECOND_TILE: (u32, u32) = (1728, 480);
 const AUDIO_TOLERANCE_S: f64 = 0.03;
 const TITLE: &str = "Waves; #1 = {x}\\";
-
-fn announce_sources(grant: GrantId, sources: MediaSet) -> Option<HolderState> {
-    Some(HolderState {
-        grant,
-        sources,
-        stalled_sources: MediaSet::default(),
-        is_presenter_requested: false,
-        description: format!("{TITLE}\nDetails").into(),
-    })
-}
 
 #[test]
 fn voices_slides_camera_pointer_and_focus_are_in_sync() {
@@ -56,31 +45,25 @@ fn voices_slides_camera_pointer_and_focus_are_in_sync() {
     script.add_slide(3000, 1, "white", "320x240");
     script.add_slide(3300, 2, "lime", "320x240");
     script.add_slide(5500, 3, "blue", "640x360");
-    script.start_turn(0, 0);
     let point = |x, y| Point { x, y };
-    script.change_views(1000, |floor, state| {
-        let grant = get_grant(0);
-        floor.presenter = Some(Holder {
-            grant,
-            name: NAMES[0].into(),
-        });
-        state.presenter = Some(grant);
-        state.holders[0] = announce_sources(grant, MediaSet::ALL);
-        state.pointer = Some(Pointer {
-            position: point(1024, 3072),
-            scene: SceneId(0),
-        });
-        state.focus = Focus {
-            rectangles: [Rectangle {
-                top_left: point(2048, 1024),
-                bottom_right: point(3072, 2048),
-            }]
-            .into(),
-            labels: ["{\\alpha&HFF&}\nProof".into()].into(),
-            scene: SceneId(0),
-        };
+    script.change_status(1000, 0, |status| {
+        (status.is_presenter, status.title) = (true, TITLE.into())
     });
-    script.start_turn(2370, 1);
+    let pointer = Pointer {
+        position: point(1024, 3072),
+        scene: SceneId(0),
+    };
+    script.add_event(1000, 0, RecordContent::Pointer(Some(pointer)));
+    let focus = Focus {
+        rectangles: [Rectangle {
+            top_left: point(2048, 1024),
+            bottom_right: point(3072, 2048),
+        }]
+        .into(),
+        labels: ["{\\alpha&HFF&}\nProof".into()].into(),
+        scene: SceneId(0),
+    };
+    script.add_event(1000, 0, RecordContent::Focus(focus));
     script.end_turn(6400, 1);
     script.end_turn(8000, 0);
     let directory = tempfile::tempdir().unwrap();
@@ -137,13 +120,14 @@ fn outages_are_listed_and_a_long_one_is_shortened() {
         );
     }
     script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 2), "");
+    for (slot_index, lost_ms) in [(0, 4001..604_000), (1, 2001..8800)] {
+        script.change_status(lost_ms.start - 1, slot_index, |_| {});
+        script.change_status(lost_ms.start + 100, slot_index, |_| {});
+        script.lost_ms[slot_index].push(lost_ms);
+    }
     script.add_slide(0, 0, "blue", "320x180");
     script.add_slide(604_000, 0, "lime", "320x180");
-    script.start_turn(0, 0);
-    script.start_turn(0, 1);
     script.end_turn(8800, 1);
-    script.end_turn(10_800, 0);
-    script.start_turn(604_000, 0);
     script.end_turn(606_000, 0);
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
@@ -188,18 +172,8 @@ fn presenter_has_the_stage_and_a_withdrawn_screen_leaves_it() {
         "color=lime:s=320x180:r=10:d=2.8",
         "",
     );
-    script.start_turn(0, 0);
-    script.start_turn(200, 1);
-    let grant = get_grant(1);
-    script.change_views(1000, |floor, _| {
-        floor.presenter = Some(Holder {
-            grant,
-            name: NAMES[1].into(),
-        })
-    });
-    script.change_views(2000, |_, state| {
-        state.holders[1] = announce_sources(grant, MediaSet::default());
-    });
+    script.change_status(1000, 1, |status| status.is_presenter = true);
+    script.change_status(2000, 1, |status| status.sources = MediaSet::default());
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
     let (video, _) = Video::export_directory(directory.path());
@@ -222,7 +196,6 @@ fn pictures_and_sound_continue_across_changes_of_codec() {
         AV1_OPTIONS,
     );
     script.add_slide(4000, 0, "white", "320x180");
-    script.start_turn(0, 0);
     script.end_turn(6000, 0);
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
@@ -241,7 +214,6 @@ fn pictures_and_sound_continue_across_changes_of_codec() {
     );
 }
 
-/// The recorder gets the script faster than it writes, as after a stall of its disk.
 #[test]
 fn each_slide_after_a_film_has_a_chapter() {
     // The layout changes every 200 ms, so a file starts before or after its first segment.
@@ -255,7 +227,6 @@ fn each_slide_after_a_film_has_a_chapter() {
         script.add_slide(film_end_ms, 2, "white", "320x180");
         script.add_slide(6000, 3, "red", "320x180");
         script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
-        script.start_turn(0, 0);
         script.end_turn(8000, 0);
         let directory = tempfile::tempdir().unwrap();
         script.record_to(directory.path());
@@ -281,6 +252,9 @@ fn outage_that_ends_with_a_change_of_codec_is_listed() {
     let film = "color=lime:s=320x180:r=30:d=2";
     script.add_media(0, MediaKind::Screen, 0, film, AV1_OPTIONS);
     script.add_slide(6000, 1, "white", "320x180");
+    script.change_status(2000, 0, |_| {});
+    script.change_status(3000, 0, |_| {});
+    script.lost_ms[0].push(2001..6000);
     script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 7), "");
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
@@ -310,7 +284,6 @@ fn slide_that_continues_in_a_new_file_gets_no_second_chapter() {
         script.add_media(0, MediaKind::Video, start_ms, source, options);
     }
     script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 7), "");
-    script.start_turn(0, 0);
     script.end_turn(7000, 0);
     let directory = tempfile::tempdir().unwrap();
     script.record_to(directory.path());
@@ -318,4 +291,32 @@ fn slide_that_continues_in_a_new_file_gets_no_second_chapter() {
     assert_eq!(find_only_seminar(directory.path()).files.len(), 3);
     let (video, _) = Video::export_directory(directory.path());
     assert_times(&video.list_chapter_times_s(), &[0.0, 3.0], 0.1);
+}
+
+#[test]
+fn chapters_are_named_by_page_and_a_restart_on_the_same_page_adds_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let turns = [
+        [(0, 4), (1000, 9), (2000, 4)],
+        [(5000, 4), (6000, 4), (7000, 5)],
+    ];
+    for (nonce_offset, pages) in [0, 10].into_iter().zip(turns) {
+        let mut script = Script::default();
+        (script.has_deck, script.nonce_offset) = (true, nonce_offset);
+        script.add_media(0, MediaKind::Audio, pages[0].0, &format_beeps(0, 3), "");
+        for (start_ms, page_index) in pages {
+            script.add_slide(start_ms, page_index, "blue", "320x180");
+        }
+        script.record_to(directory.path());
+    }
+    let (_, report) = Video::export_directory(directory.path());
+    let chapters =
+        (report.chapters.iter()).map(|chapter| (chapter.start_ms / 1000, &*chapter.title));
+    let expected = [
+        (0, "Slide 5"),
+        (1, "Slide 10"),
+        (2, "Slide 5"),
+        (7, "Slide 6"),
+    ];
+    assert_eq!(Vec::from_iter(chapters), expected);
 }

@@ -21,6 +21,8 @@ pub(crate) struct Header {
     /// Missing in a file of 0.2.0.
     pub turn_id: Option<u64>,
     /// Missing in a file of 0.2.0.
+    pub file_id: Option<u64>,
+    /// Missing in a file of 0.2.0.
     pub start_time: Option<SystemTime>,
     /// The file offset of the Cues of a finished file.
     pub cues_offset: Option<u64>,
@@ -81,6 +83,7 @@ fn parse_header(bytes: &[u8]) -> Option<Header> {
             }
             Element::SegmentUID(id) => {
                 header.turn_id = id.first_chunk().copied().map(u64::from_be_bytes);
+                header.file_id = id.last_chunk().copied().map(u64::from_be_bytes);
             }
             Element::DateUTC(date_ns) => {
                 let unix_ns = date_ns.saturating_add(DATE_ORIGIN.as_nanos() as i64).max(0);

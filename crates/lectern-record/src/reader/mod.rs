@@ -12,18 +12,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lectern_types::{MediaKind, SeminarId};
+use lectern_types::{Layer, MediaKind};
 
-pub(crate) use self::header::read_header;
 use self::sectors::SectorReader;
-pub(crate) use self::start_time::{
-    find_clock_id, find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
-    list_unassigned_files, was_recorded_after_end,
-};
 use crate::bitstream::convert_from_stored_form;
-use crate::event::{Change, RecordedEvent};
-use crate::event_log::MIN_OUTAGE;
-use crate::recording::MAX_FRAME_AGE;
+use crate::event::{Change, MIN_OUTAGE, RecordedEvent, RecordedId};
 use crate::skip_frame::is_skip_frame;
 
 /// A later timestamp is the result of damage. This is 30 days.
@@ -31,6 +24,9 @@ const MAX_TIME_MS: u64 = 30 * 86_400_000;
 
 /// The most by which a power cut leaves the header's duration ahead of the frames.
 const MAX_UNWRITTEN_MS: u64 = 2000;
+
+/// Release 0.2.0 recorded a slide as no older than this.
+const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 
 /// A title that a speaker announced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,24 +48,41 @@ pub struct FileSummary {
     pub titles: Vec<ShownTitle>,
     /// Equal in all files of one turn. A file of 0.2.0 has none.
     pub turn_id: Option<u64>,
-    /// The capture time of the first frame.
+    /// Equal only in the copies of one file. A file of 0.2.0 has none.
+    pub file_id: Option<u64>,
+    /// The capture time of the first frame, or the turn's start if the file lacks its beginning.
     pub start_time: SystemTime,
-    /// Equal in all files that one process dated, and its successor if that continued a turn. Files up to release 0.4.0 have none.
-    pub clock_id: Option<u32>,
+    /// The speaker's 90 kHz clock at `start_time`. Files of format 2 have none.
+    pub sender_clock: Option<u32>,
+    /// The clocks of the other speakers that this one has heard.
+    pub clock_offsets: Vec<ClockOffset>,
     /// The time until the last frame or the end of the turn.
     pub duration_ms: u64,
     /// The times during which nothing arrived from the speaker. They may overlap.
     pub outages_ms: Vec<Range<u64>>,
     /// Whether the file ends without the speaker's release, so that the turn may have continued.
     pub is_cut_off: bool,
+    /// The time for which sound, pages and events are missing, in gaps of any length.
+    pub missing_base_ms: u64,
+    /// The size of the missing frames of the camera and the moving screen.
+    pub missing_picture_bytes: u64,
     /// The IDs of the seminar that was running at its end. Files up to release 0.4.0 have none.
-    pub seminar_ids: Vec<SeminarId>,
-    /// The time at which the previous seminar ended, if the recording process saw that.
+    pub seminar_ids: Vec<RecordedId>,
+    /// The time at which the previous seminar ended, if a file of format 2 has it.
     pub previous_seminar_end_time: Option<SystemTime>,
     /// The time at which its own seminar ended, if that ended the file.
     pub seminar_end_time: Option<SystemTime>,
-    /// The times of the ends in this file that a user commanded. Any other may be a timer's wrong guess.
-    pub commanded_end_times: Vec<SystemTime>,
+}
+
+/// How the clock of another speaker relates to that of a file's speaker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockOffset {
+    /// When it was measured, from the start of the file.
+    pub time_ms: u64,
+    /// The other speaker's turn.
+    pub turn_id: u64,
+    /// Its 90 kHz clock minus that of the file's speaker, modulo 2^32.
+    pub ticks: u32,
 }
 
 /// The index of a file.
@@ -160,6 +173,13 @@ pub fn is_unfinished(path: &Path) -> io::Result<bool> {
     Ok(header.turn_id.is_some() && header.cues_offset.is_none())
 }
 
+/// Returns the [`FileSummary::file_id`] of `file`. Only the header is read.
+pub fn read_file_id(file: &File) -> io::Result<Option<u64>> {
+    let mut source = SectorReader(file);
+    source.rewind()?;
+    Ok(header::read_header(source)?.file_id)
+}
+
 /// Summarizes a file. Only the header and the index of a finished file are read.
 ///
 /// A file that is no recording, or has no frame, gives an error of the kind `InvalidData`.
@@ -197,14 +217,17 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
                 [contents.first_cluster_end_ms, media_ms].map(Duration::from_millis);
             start_time::estimate_start_time(path, &metadata, first_write, duration)
         }),
-        clock_id: None,
+        file_id: header.file_id,
+        sender_clock: None,
+        clock_offsets: Vec::new(),
         duration_ms: media_ms,
         outages_ms: Vec::new(),
         is_cut_off: header.turn_id.is_some(),
         seminar_ids: Vec::new(),
         previous_seminar_end_time: None,
         seminar_end_time: None,
-        commanded_end_times: Vec::new(),
+        missing_base_ms: 0,
+        missing_picture_bytes: 0,
     };
     if header.turn_id.is_none() && !header.is_lost {
         summary.outages_ms = find_gaps(&file, &contents)?;
@@ -234,7 +257,20 @@ impl FileSummary {
                 });
             }
             Change::Seminar(ids) => self.seminar_ids = ids,
-            Change::Clock(id) => self.clock_id = Some(id),
+            Change::SenderClock(ticks) => self.sender_clock = Some(ticks),
+            Change::ClockOffset { turn_id, ticks } => self.clock_offsets.push(ClockOffset {
+                time_ms,
+                turn_id: turn_id.0,
+                ticks,
+            }),
+            Change::Gap {
+                layer: Layer::Base,
+                duration_ms,
+                ..
+            } => self.missing_base_ms += duration_ms.min(MAX_TIME_MS),
+            Change::Gap { byte_count, .. } => {
+                self.missing_picture_bytes = self.missing_picture_bytes.saturating_add(byte_count);
+            }
             Change::Outage { duration_ms } => {
                 let end_ms = time_ms + duration_ms.min(MAX_TIME_MS);
                 self.outages_ms.push(time_ms..end_ms);
@@ -245,24 +281,19 @@ impl FileSummary {
                 self.is_cut_off = is_cut_off;
                 self.duration_ms = self.duration_ms.max(time_ms);
             }
-            Change::PreviousSeminarEnd {
-                unix_time_ms,
-                is_commanded,
-            } => self.previous_seminar_end_time = self.add_end(unix_time_ms, is_commanded),
-            Change::SeminarEnd {
-                unix_time_ms,
-                is_commanded,
-            } => self.seminar_end_time = self.add_end(unix_time_ms, is_commanded),
-            Change::Scene(_) | Change::Pointer(_) | Change::Focus(_) => {}
+            Change::PreviousSeminarEnd { unix_time_ms } => {
+                self.previous_seminar_end_time = convert_to_system_time(unix_time_ms);
+            }
+            Change::SeminarEnd { unix_time_ms } => {
+                self.seminar_end_time = convert_to_system_time(unix_time_ms);
+            }
+            Change::Scene(_) | Change::Page(_) | Change::Pointer(_) | Change::Focus(_) => {}
         }
     }
+}
 
-    /// Notes an end of a seminar, and returns its time.
-    fn add_end(&mut self, unix_time_ms: u64, is_commanded: bool) -> Option<SystemTime> {
-        let time = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms));
-        (self.commanded_end_times).extend(time.filter(|_| is_commanded));
-        time
-    }
+fn convert_to_system_time(unix_time_ms: u64) -> Option<SystemTime> {
+    SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms))
 }
 
 /// Returns the gaps in the audio and the camera during which no new slide arrived either.

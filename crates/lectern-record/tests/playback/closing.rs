@@ -3,81 +3,59 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lectern_record::{Recorder, RecordingStatus};
 use tempfile::TempDir;
 
-use crate::{decode_frames, encode_talk, list_files, record_frames, wait_until};
+use crate::logs::TestStore;
+use crate::{
+    build_logs, convert_to_time, decode_frames, encode_talk, list_files, wait_for_file, wait_until,
+};
 
-fn is_file_open(path: &Path) -> bool {
+fn has_open_file(directory: &Path) -> bool {
     let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
-    descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path))
+    descriptors
+        .any(|entry| fs::read_link(entry.path()).is_ok_and(|path| path.starts_with(directory)))
 }
 
-/// Records 100 audio frames, calls `change_file` once their file is closed, and records 200 more.
-fn record_with_outage(change_file: impl FnOnce(&Path)) -> (TempDir, Vec<PathBuf>) {
+/// Records 100 audio frames, calls `change_file` once no file is open, and records 200 more.
+fn record_with_pause(change_file: impl FnOnce(&Path)) -> (TempDir, Vec<PathBuf>) {
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    let frames = encode_talk(4, 4);
-    record_frames(&recorder, "Namur", &frames[..100]);
-    wait_until(|| recorder.get_status().written_bytes > 0);
-    let path = list_files(directory.path())[0].canonicalize().unwrap();
-    wait_until(|| !is_file_open(&path));
+    let (mut store, logs) = (
+        TestStore::open(directory.path()),
+        build_logs(&encode_talk(4, 4)[..300]),
+    );
+    store.store_records(&logs, |record| record.time < convert_to_time(1));
+    store.files.close_files();
+    let path = wait_for_file(directory.path());
+    wait_until(|| !lectern_record::is_unfinished(&path).unwrap());
+    wait_until(|| !has_open_file(&directory.path().canonicalize().unwrap()));
     change_file(&path);
-    record_frames(&recorder, "Namur", &frames[100..300]);
-    drop(recorder);
+    store.store_records(&logs, |_| true);
+    drop(store);
     let paths = list_files(directory.path());
     (directory, paths)
 }
 
 #[test]
-fn closed_file_is_continued_after_an_outage() {
-    let (_directory, paths) = record_with_outage(|_| {});
+fn closed_file_is_continued_after_a_pause() {
+    let (_directory, paths) = record_with_pause(|_| {});
     assert_eq!(paths.len(), 1);
     assert_eq!(decode_frames(&paths[0], "a").len(), 300);
 }
 
 #[test]
-fn deletion_of_a_closed_file_loses_no_later_frame() {
-    let (_directory, paths) = record_with_outage(|path| fs::remove_file(path).unwrap());
+fn deletion_of_a_file_during_its_turn_loses_no_frame() {
+    let (_directory, paths) = record_with_pause(|path| fs::remove_file(path).unwrap());
     assert_eq!(paths.len(), 1);
-    assert_eq!(decode_frames(&paths[0], "a").len(), 200);
+    assert_eq!(decode_frames(&paths[0], "a").len(), 300);
 }
 
 #[test]
 fn replacement_of_a_closed_file_is_not_overwritten() {
-    let (_directory, paths) = record_with_outage(|path| {
+    let (_directory, paths) = record_with_pause(|path| {
         let length = path.metadata().unwrap().len() as usize;
         fs::write(path, vec![0; length]).unwrap();
     });
     assert_eq!(paths.len(), 2);
     assert!(fs::read(&paths[0]).unwrap().iter().all(|&byte| byte == 0));
-    assert_eq!(decode_frames(&paths[1], "a").len(), 200);
-}
-
-/// The frames of 5 s count as the backlog of a stall, which the writer offers to the disk again.
-#[test]
-fn frames_of_a_disk_that_fails_around_the_exit_are_rescued() {
-    let cases: [fn(RecordingStatus) -> bool; 3] = [
-        |_| true,
-        |status| status.failure_count > 0,
-        |status| status.dropped_frame_count > 0,
-    ];
-    for (duration_s, is_exit_due) in [1, 5].into_iter().flat_map(|s| cases.map(|case| (s, case))) {
-        let root = tempfile::tempdir().unwrap();
-        let [directory, rescue_path] = ["recordings", "rescued"].map(|name| root.path().join(name));
-        let frames = encode_talk(duration_s, duration_s);
-        let mut recorder = Recorder::start(&directory).unwrap();
-        fs::remove_dir_all(&directory).unwrap();
-        fs::write(&directory, "not a directory").unwrap();
-        record_frames(&recorder, "Namur", &frames);
-        wait_until(|| is_exit_due(recorder.get_status()));
-        assert!(
-            recorder.finish_recording().is_err(),
-            "the exit drops the frames without an error"
-        );
-        let path = rescue_path.clone();
-        recorder.rescue_backlog(|| Ok(path)).unwrap();
-        let rescued_frames = decode_frames(&list_files(&rescue_path)[0], "a");
-        assert_eq!(rescued_frames.len(), frames.len());
-    }
+    assert_eq!(decode_frames(&paths[1], "a").len(), 300);
 }

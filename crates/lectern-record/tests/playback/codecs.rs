@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::time::Duration;
 
-use lectern_record::{Recorder, read_contents, read_summary};
-use lectern_types::{MediaKind, OutputFrame};
+use lectern_record::{read_contents, read_summary};
+use lectern_types::{Layer, MediaKind, OutputFrame};
 
 use crate::encoding::{AV1_OPTIONS, encode_with_ffmpeg};
+use crate::logs::TestStore;
 use crate::{
-    GRANT, convert_to_time, decode_frames, encode_talk, get_time_s, list_files, record_to_directory,
+    GRANT, build_logs, convert_to_time, decode_frames, encode_talk, get_time_s, list_files,
+    record_to_directory,
 };
 
 fn encode_pictures(
@@ -63,15 +65,12 @@ fn each_codec_gets_a_file_that_plays_by_itself_and_has_the_received_bytes() {
 fn long_chain_of_a_joiner_stays_in_sync_with_the_audio() {
     let join_time = convert_to_time(3) - Duration::from_millis(100);
     let mut frames = encode_talk(5, 5);
-    frames.retain(|frame| frame.capture_time >= join_time);
     frames.extend(encode_pictures(MediaKind::Video, 0, 5, AV1_OPTIONS));
     frames.sort_by_key(|frame| frame.capture_time);
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    for frame in &frames {
-        recorder.record_frame(frame.capture_time.max(join_time), &"Namur".into(), frame);
-    }
-    drop(recorder);
+    TestStore::open(directory.path()).store_records(&build_logs(&frames), |record| {
+        record.layer == Layer::Camera || record.time >= join_time
+    });
 
     let path = &list_files(directory.path())[0];
     let [audio_end_s, video_end_s] =

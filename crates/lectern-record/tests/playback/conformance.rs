@@ -5,15 +5,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use lectern_picture::h264::split_nal_units;
-use lectern_record::{Recorder, read_contents};
-use lectern_types::{MediaKind, OutputFrame};
+use lectern_record::read_contents;
+use lectern_types::{Layer, MediaKind, OutputFrame};
 use webm_iterable::WebmIterator;
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
 use crate::encoding::encode_with_ffmpeg;
+use crate::logs::TestStore;
 use crate::{
-    GRANT, decode_frames, encode_slides, encode_talk, get_time_s, list_files, record_frames,
-    record_to_directory, wait_until,
+    GRANT, build_logs, convert_to_time, decode_frames, encode_slides, encode_talk, get_time_s,
+    list_files, record_to_directory, wait_for_file, wait_until,
 };
 
 const SPS_HEADER: u8 = 0x67;
@@ -103,11 +104,12 @@ fn finished_file_has_a_cue_for_each_keyframe_and_the_opus_elements() {
 #[test]
 fn file_that_is_continued_after_an_outage_has_one_index_of_both_parts() {
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    let frames = encode_talk(12, 12);
-    record_frames(&recorder, "Namur", &frames[..100]);
-    wait_until(|| recorder.get_status().written_bytes > 0);
-    let path = &list_files(directory.path())[0];
+    let (mut store, logs) = (
+        TestStore::open(directory.path()),
+        build_logs(&encode_talk(13, 13)[..1200]),
+    );
+    store.store_records(&logs, |record| record.time < convert_to_time(1));
+    let path = &wait_for_file(directory.path());
     let count_cues = || {
         let bytes = fs::read(path).unwrap();
         bytes
@@ -118,35 +120,32 @@ fn file_that_is_continued_after_an_outage_has_one_index_of_both_parts() {
     // The ID occurs in the SeekHead and at the start of the Cues.
     wait_until(|| count_cues() == 2);
 
-    let written_bytes = recorder.get_status().written_bytes;
-    record_frames(&recorder, "Namur", &frames[1100..1199]);
-    wait_until(|| recorder.get_status().written_bytes > written_bytes);
+    store.store_records(&logs, |record| record.time >= convert_to_time(11));
+    wait_until(|| lectern_record::read_summary(path).unwrap().duration_ms > 11_990);
     let unfinished_file = tempfile::NamedTempFile::new().unwrap();
     fs::copy(path, &unfinished_file).unwrap();
-    drop(recorder);
+    drop(store);
     assert_eq!(count_cues(), 2);
     assert_eq!(read_cue_times_ms(path), [0, 11_000]);
     for path in [path, unfinished_file.path()] {
         assert!(!read_elements(path).is_empty());
-        assert_eq!(decode_frames(path, "a").len(), 199);
+        assert_eq!(decode_frames(path, "a").len(), 200);
     }
 }
 
 #[test]
 fn cluster_timestamps_never_decrease() {
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    let frames = encode_talk(0, 2);
-    let (audio, screen): (Vec<_>, Vec<_>) = frames
-        .into_iter()
-        .partition(|frame| frame.kind == MediaKind::Audio);
-    let first_frames = [&screen[..2], &audio[..100]].concat();
-    for frames in [&first_frames, &audio[100..], &screen[2..]] {
-        let written_bytes = recorder.get_status().written_bytes;
-        record_frames(&recorder, "Namur", frames);
-        wait_until(|| recorder.get_status().written_bytes > written_bytes);
-    }
-    drop(recorder);
+    let mut frames = encode_talk(2, 2);
+    frames.extend(encode_with_x264(50, "-bf 0"));
+    let (mut store, logs) = (TestStore::open(directory.path()), build_logs(&frames));
+    // The camera's frames arrive after later sound.
+    store.store_records(&logs, |record| {
+        record.layer == Layer::Base || record.offset == 0
+    });
+    wait_for_file(directory.path());
+    store.store_records(&logs, |_| true);
+    drop(store);
     let path = &list_files(directory.path())[0];
     let timestamps = read_elements(path)
         .into_iter()
@@ -208,10 +207,10 @@ fn track_that_cannot_be_recorded_is_reported_and_the_others_continue() {
     modify_sps(&mut frames, |unit| unit.truncate(5));
     frames.extend_from_slice(&encode_talk(2, 2)[..100]);
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    record_frames(&recorder, "Namur", &frames);
-    wait_until(|| recorder.get_status().written_bytes > 0);
-    let status = recorder.get_status();
+    let mut store = TestStore::open(directory.path());
+    store.store_records(&build_logs(&frames), |_| true);
+    wait_until(|| store.recorder.get_status().error.is_some());
+    let status = store.recorder.get_status();
     assert_eq!(
         status.error.as_deref(),
         Some(

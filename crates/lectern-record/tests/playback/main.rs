@@ -2,13 +2,15 @@
 
 #[path = "../support/encoding.rs"]
 mod encoding;
+#[path = "../support/logs.rs"]
+mod logs;
 
 mod closing;
 mod codecs;
 mod conformance;
-mod late_audio;
-mod late_camera;
+mod repair;
 mod repetition;
+mod storage;
 mod vlc;
 
 use std::path::{Path, PathBuf};
@@ -22,6 +24,8 @@ use lectern_generator::{create_audio_pipeline, create_screen_pipeline, open_scre
 use lectern_record::Recorder;
 use lectern_types::*;
 use serde_json::Value;
+
+use crate::logs::{TestStore, TurnLogs};
 
 const GRANT: GrantId = GrantId {
     slot: Slot::ALL[0],
@@ -103,25 +107,36 @@ fn encode_with_audio(mut screen: ScreenPipeline, end_s: u64) -> Vec<OutputFrame>
     frames
 }
 
-fn record_frames(recorder: &Recorder, speaker_name: &str, frames: &[OutputFrame]) {
-    for frame in frames {
-        recorder.record_frame(frame.capture_time, &speaker_name.into(), frame);
-    }
+fn build_named_logs(speaker_name: &str, frames: &[OutputFrame]) -> TurnLogs {
+    let mut logs = TurnLogs::new(frames[0].grant, speaker_name);
+    frames.iter().for_each(|frame| logs.add_frame(frame, None));
+    logs
+}
+
+fn build_logs(frames: &[OutputFrame]) -> TurnLogs {
+    build_named_logs("Namur", frames)
 }
 
 fn record_to_directory(frames: &[OutputFrame]) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    record_frames(&Recorder::start(directory.path()).unwrap(), "Namur", frames);
+    TestStore::open(directory.path()).store_records(&build_logs(frames), |_| true);
     directory
 }
 
+fn wait_for_file(directory: &Path) -> PathBuf {
+    wait_until(|| !list_files(directory).is_empty());
+    list_files(directory).remove(0)
+}
+
+/// Returns the Matroska files, shortest first.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = directory
         .read_dir()
         .unwrap()
         .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "mkv"))
         .collect();
-    paths.sort_by_key(|path| path.metadata().unwrap().len());
+    paths.sort_by_key(|path| path.metadata().map_or(0, |metadata| metadata.len()));
     paths
 }
 
@@ -164,11 +179,14 @@ fn wait_until(condition: impl Fn() -> bool) {
 #[test]
 fn unclosed_file_covers_both_sides_of_an_outage_in_sync() {
     let directory = tempfile::tempdir().unwrap();
-    let mut frames = encode_talk(0, 15);
-    frames.retain(|frame| !(2_350_000..12_350_000).contains(&frame.capture_time.as_micros()));
-    let recorder = Recorder::start(directory.path()).unwrap();
-    record_frames(&recorder, "Namur", &frames);
-    wait_until(|| recorder.get_status().written_bytes > 0);
+    let frames = encode_talk(0, 15);
+    let mut store = TestStore::open(directory.path());
+    let outage = 2_350_000..12_350_000;
+    store.store_records(&build_logs(&frames), |record| {
+        !outage.contains(&record.time.as_micros())
+    });
+    let path = wait_for_file(directory.path());
+    wait_until(|| lectern_record::read_summary(&path).unwrap().duration_ms > 14_900);
 
     let [path] = &list_files(directory.path())[..] else {
         panic!("expected one file")
@@ -225,15 +243,15 @@ fn resized_screen_keeps_every_frame_and_its_size() {
 #[test]
 fn each_speaker_gets_a_new_file_inside_the_directory() {
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
+    let mut store = TestStore::open(directory.path());
     let mut frames = encode_talk(1, 1);
     for nonce in 0..3 {
         frames
             .iter_mut()
             .for_each(|frame| frame.grant.nonce = nonce);
-        record_frames(&recorder, "../Liège\n", &frames);
+        store.store_records(&build_named_logs("../Liège\n", &frames), |_| true);
     }
-    drop(recorder);
+    drop(store);
     let paths = list_files(directory.path());
     assert_eq!(paths.len(), 3);
     for path in paths {
@@ -246,11 +264,8 @@ fn each_speaker_gets_a_new_file_inside_the_directory() {
 fn file_name_keeps_combining_marks_but_no_direction_override() {
     let directory = tempfile::tempdir().unwrap();
     let name = "दिल्ली\u{202e}Lie\u{300}ge";
-    record_frames(
-        &Recorder::start(directory.path()).unwrap(),
-        name,
-        &encode_talk(1, 1),
-    );
+    let logs = build_named_logs(name, &encode_talk(1, 1));
+    TestStore::open(directory.path()).store_records(&logs, |_| true);
     let path = &list_files(directory.path())[0];
     assert!(
         path.to_str().unwrap().ends_with("Z_दिल्ली-Lie\u{300}ge.mkv"),
@@ -261,41 +276,17 @@ fn file_name_keeps_combining_marks_but_no_direction_override() {
 #[test]
 fn new_source_starts_a_new_file() {
     let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    let frames = encode_talk(1, 3);
-    record_frames(&recorder, "Namur", &frames[..100]);
-    wait_until(|| recorder.get_status().written_bytes > 0);
-    record_frames(&recorder, "Namur", &frames[100..]);
-    drop(recorder);
+    let (mut store, frames) = (TestStore::open(directory.path()), encode_talk(1, 3));
+    let logs = build_logs(&frames);
+    store.store_records(&logs, |record| record.time < convert_to_time(1));
+    wait_for_file(directory.path());
+    store.store_records(&logs, |_| true);
+    drop(store);
     let paths = list_files(directory.path());
     assert_eq!(decode_frames(&paths[0], "a").len(), 100);
     assert_eq!(
         decode_frames(&paths[1], "a").len() + decode_frames(&paths[1], "v").len(),
         frames.len() - 100
-    );
-}
-
-#[test]
-fn recording_resumes_with_the_whole_chain_after_a_write_error() {
-    let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    let frames = encode_talk(0, 2);
-    std::fs::remove_dir(directory.path()).unwrap();
-    std::fs::write(directory.path(), "").unwrap();
-    record_frames(&recorder, "Namur", &frames[..5]);
-    wait_until(|| recorder.get_status().error.is_some());
-    std::fs::remove_file(directory.path()).unwrap();
-    record_frames(&recorder, "Namur", &frames[5..]);
-    wait_until(|| recorder.get_status().written_bytes > 0);
-
-    assert_eq!(recorder.get_status().dropped_frame_count, 5);
-    let screen_frame_count = frames
-        .iter()
-        .filter(|frame| frame.kind == MediaKind::Screen)
-        .count();
-    assert_eq!(
-        decode_frames(&list_files(directory.path())[0], "v").len(),
-        screen_frame_count
     );
 }
 
@@ -318,7 +309,10 @@ fn link_to_an_unmounted_disk_is_a_fault_that_is_retried() {
     assert_eq!(recorder.get_status().error, first_status.error);
 
     std::fs::create_dir(&target).unwrap();
-    record_frames(&recorder, "Namur", &encode_talk(1, 1));
-    drop(recorder);
-    assert_eq!(list_files(&target).len(), 1);
+    assert!(
+        recorder
+            .get_store()
+            .open_logs(Duration::from_secs(30))
+            .is_some()
+    );
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lectern_codec::{ScreenContent, ScreenSettings};
 use lectern_generator::create_screen_pipeline;
-use lectern_record::{Change, Recorder, read_contents};
+use lectern_record::{Change, read_contents};
 use lectern_types::{MediaKind, OutputFrame, SceneId};
 
 use crate::{
@@ -109,12 +109,7 @@ fn slides_that_arrive_late_follow_the_repetitions_already_recorded() {
         _ => frame.capture_time,
     };
     frames.sort_by_key(get_output_time);
-    let directory = tempfile::tempdir().unwrap();
-    let recorder = Recorder::start(directory.path()).unwrap();
-    for frame in &frames {
-        recorder.record_frame(get_output_time(frame), &"Namur".into(), frame);
-    }
-    drop(recorder);
+    let directory = record_to_directory(&frames);
     let path = &list_files(directory.path())[0];
     assert_same_pictures(path, &frames);
     assert!(

@@ -6,8 +6,7 @@ use super::Driver;
 use crate::clock::read_host_clock;
 use crate::diagnosis::LinkSample;
 use crate::net::DatagramSender;
-use crate::recorder_feed::RecorderFeed;
-use crate::{ProblemKind, StationStatus};
+use crate::{ProblemKind, RecordingStats, StationStatus};
 
 impl Driver {
     pub fn get_status(&mut self) -> StationStatus {
@@ -16,10 +15,9 @@ impl Driver {
             media_rates: self.inputs.rates,
             local_drop_count: self.link.downlink.get_drop_count()
                 + self.link.discarded_datagram_count,
-            recording: self
-                .recorder
-                .as_ref()
-                .map(|feed| feed.recorder.get_status().into()),
+            recording: (self.lesson.as_ref())
+                .map(|lesson| RecordingStats::new(lesson.get_status(), lesson.get_progress())),
+            is_lesson_repaired: self.station.is_lesson_repaired(self.clock.read_time()),
             problems: self.diagnosis.get_problems(),
         }
     }
@@ -85,9 +83,8 @@ impl Driver {
                 self.diagnosis.report_incident(now, kind, message);
             }
         }
-        if let Some(RecorderFeed { recorder, .. }) = &self.recorder {
-            recorder.confirm_screens(now, &self.views.floor, &sample.stats);
-            self.diagnosis.check_recording(now, recorder.get_status());
+        if let Some(lesson) = &self.lesson {
+            self.diagnosis.check_recording(now, lesson.get_status());
         }
         self.reconcile_inputs();
         self.check_inputs(now);

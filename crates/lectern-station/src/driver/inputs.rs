@@ -217,9 +217,6 @@ impl Driver {
             let assignment = result.as_ref().ok().copied().flatten();
             sink.record_input(read_host_clock(), kind, capture_time, &frame, assignment);
         }
-        if let (Some(feed), Ok(Some(frame_id))) = (&mut self.recorder, &result) {
-            feed.add_own_frame(*frame_id, kind, frame);
-        }
         match result {
             // The stream goes on at its next keyframe, and a slow slot is a problem of its own.
             Err(FrameError::MissingReference | FrameError::SlotTooSlow) => Ok(()),

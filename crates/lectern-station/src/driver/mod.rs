@@ -35,10 +35,9 @@ use crate::clock::{Clock, read_host_clock};
 use crate::diagnosis::Diagnosis;
 use crate::disk::StateDirectory;
 use crate::input::{CaptureSink, Inputs};
+use crate::lesson::LessonService;
 use crate::link::Link;
 use crate::presenter_loss::PresenterLoss;
-use crate::recorded_screens::RecordedScreens;
-use crate::recorder_feed::RecorderFeed;
 use crate::rtp_output::RtpOutput;
 use crate::shown_pages::ShownPages;
 use crate::transcoding::Transcoders;
@@ -67,8 +66,8 @@ pub(crate) struct Driver {
     checkpoint_memory: CheckpointMemory,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
-    pub recorder: Option<RecorderFeed>,
-    recorded_screens: RecordedScreens,
+    /// Present if the station records.
+    pub lesson: Option<LessonService>,
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
     /// Whether a receive socket was replaced since this was last cleared.
@@ -134,11 +133,17 @@ impl Driver {
             &mut self.diagnosis,
         );
         self.deliver_events();
+        if let Some(lesson) = &self.lesson {
+            lesson.supply_repair_packets(&mut self.station);
+        }
         if self
             .link
             .send_packets(self.clock, &mut self.station, &mut self.checkpoint_memory)
         {
             self.deliver_events();
+        }
+        if let Some(lesson) = &self.lesson {
+            lesson.exchange_data(&mut self.station, &mut self.event_sink);
         }
     }
 
@@ -153,9 +158,6 @@ impl Driver {
                 self.views
                     .discard_pictures(|slot, kind| self.station.is_picture_withdrawn(slot, kind));
                 self.update_transcoders(now);
-                if let Some(feed) = &mut self.recorder {
-                    feed.record_buffered_frames(now, &self.station, false);
-                }
                 if let Some(output) = &mut self.rtp_output {
                     output.handle_timeout(now, &self.views);
                 }
@@ -191,7 +193,7 @@ impl Driver {
                 self.shown_pages.handle_floor_change(now, floor);
             }
             Event::Frame(frame) => {
-                self.record_frame(now, frame);
+                self.record_frame(frame);
                 if self
                     .station
                     .is_picture_withdrawn(frame.grant.slot, frame.kind)
@@ -203,31 +205,19 @@ impl Driver {
                 if self.views.floor.floor_status.grant() != Some(frame.grant) {
                     self.audio_loss.counts.late_frame_count += 1;
                 }
-                if let Some(feed) = &mut self.recorder {
-                    feed.record_late_frame(now, frame);
-                }
             }
             Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
-        let is_view_change = is_floor_change || matches!(event, Event::StateChanged(_));
         let picture_stream = match &event {
             Event::Frame(frame) if frame.kind != MediaKind::Audio => {
                 Some((frame.grant.slot, frame.kind))
             }
             _ => None,
         };
-        let end_count = self.views.state.seminar.end_count;
         self.views.handle_event(event);
         if let Some((slot, kind)) = picture_stream {
             self.update_transcoder(now, slot, kind);
-        }
-        if is_view_change && let Some(feed) = &mut self.recorder {
-            feed.name_speakers(&self.views.floor);
-            let has_seminar_ended = end_count != self.views.state.seminar.end_count;
-            feed.record_buffered_frames(now, &self.station, has_seminar_ended);
-            feed.recorder
-                .record_views(now, &self.views.floor, &self.views.state);
         }
         if is_floor_change {
             self.apply_encoder_rates();
@@ -235,7 +225,7 @@ impl Driver {
         }
     }
 
-    fn record_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+    fn record_frame(&mut self, frame: &OutputFrame) {
         if frame.kind == MediaKind::Screen {
             let position = self.station.get_page_position(frame.grant.slot);
             self.shown_pages.record_frame(frame, position);
@@ -250,26 +240,6 @@ impl Driver {
             self.media_arrivals
                 .record_video_output(frame.grant.slot, deadline);
         }
-        if self.recorder.is_some()
-            && self
-                .recorded_screens
-                .select_received_frame(frame, &self.transcoders.requests)
-        {
-            self.submit_to_recorder(now, frame);
-        }
-    }
-
-    fn submit_to_recorder(&mut self, now: LocalTime, frame: &OutputFrame) {
-        if let Some(feed) = &mut self.recorder {
-            feed.record_frame(now, frame);
-        }
-    }
-
-    /// Records the frames that wait for their playout time. Dropping the result waits for the disk.
-    pub fn take_recorder(&mut self) -> Option<RecorderFeed> {
-        let mut feed = self.recorder.take()?;
-        feed.record_buffered_frames(self.clock.read_time(), &self.station, true);
-        Some(feed)
     }
 
     /// Refuses a command that would need the uplink now or later.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_proto::{Station, StationConfig, get_media_rates};
-use lectern_record::Recorder;
 
 use super::choice_file::ChoiceFile;
 use super::seminar_file::SeminarFile;
@@ -15,9 +14,9 @@ use crate::config::{read_key_file, require_option};
 use crate::diagnosis::Diagnosis;
 use crate::disk::StateDirectory;
 use crate::input::Inputs;
+use crate::lesson::LessonService;
 use crate::link::Link;
 use crate::net::IpHeader;
-use crate::recorder_feed::RecorderFeed;
 use crate::rtp_output::RtpOutput;
 use crate::transcoding::Transcoders;
 use crate::views::Views;
@@ -62,10 +61,20 @@ pub(crate) fn build_driver(
         .with_context(|| format!("cannot open --rtp-output {address}"))
         .map_err(|error| options.locate_error(&["rtp_output"], error))
     });
-    let recorder = options.record.as_deref().map(|directory| {
-        Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
+    let transcoders =
+        Transcoders::new(rtp_output.is_some() && rtp_output_codec == OutputCodec::H264)?;
+    let lesson = options.record.as_deref().map(|directory| {
+        let (waker, is_traced) = (
+            transcoders.requests.waker.clone(),
+            extensions.event_sink.is_some(),
+        );
+        LessonService::start(directory, clock, waker, is_traced)
+            .map_err(|error| options.locate_error(&["record"], error))
     });
     let mut station = Station::new(config, now, draw_random_bytes()?);
+    if lesson.is_some() {
+        station.enable_lesson();
+    }
     if let Some(checkpoint) = checkpoint {
         station.restore_checkpoint(checkpoint);
     }
@@ -84,12 +93,9 @@ pub(crate) fn build_driver(
         audio_loss: Default::default(),
         diagnosis,
         state_directory,
-        transcoders: Transcoders::new(
-            rtp_output.is_some() && rtp_output_codec == OutputCodec::H264,
-        )?,
+        transcoders,
         rtp_output: rtp_output.transpose()?,
-        recorder: recorder.transpose()?.map(RecorderFeed::new),
-        recorded_screens: Default::default(),
+        lesson: lesson.transpose()?,
         event_sink: extensions.event_sink,
         link,
         has_new_socket: false,

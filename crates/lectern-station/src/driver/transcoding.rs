@@ -21,9 +21,6 @@ impl Driver {
         for output in self.transcoders.update_stream(now, slot, kind, chain) {
             match output {
                 Ok(frame) => {
-                    if self.recorded_screens.is_transcoded(&frame) {
-                        self.submit_to_recorder(now, &frame);
-                    }
                     if let Some(rtp_output) = &mut self.rtp_output {
                         rtp_output.queue_transcoded_frame(now, &frame);
                     }

@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use self::fstab::read_configured_mount_points;
 use self::hidden_files::HiddenFiles;
 use self::progress::MoveProgress;
-pub(crate) use self::rescued_recordings::finish_recording;
 use self::rescued_recordings::start_moving_recordings;
 use crate::disk::StateDirectory;
 use crate::shared::Shared;

@@ -1,0 +1,181 @@
+//! What a crash, damage or a user leaves of the logs never passes for more than it is.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use lectern_record::{LOG_DIRECTORY_NAME, LogState, read_stored_logs, read_summary};
+use lectern_types::Layer;
+
+use crate::logs::{TestStore, TurnLogs};
+use crate::{build_logs, convert_to_time, decode_frames, encode_talk, list_files, wait_until};
+
+fn get_turn_path(directory: &Path, logs: &TurnLogs) -> PathBuf {
+    directory
+        .join(LOG_DIRECTORY_NAME)
+        .join(logs.turn.to_string())
+}
+
+/// Returns the held bytes of the base log, which has no gap.
+fn read_base_log(directory: &Path) -> Vec<u8> {
+    let logs = read_stored_logs(directory).unwrap();
+    (logs.first()).map_or(Vec::new(), |log| {
+        log.read_bytes(log.ranges[0].clone()).unwrap()
+    })
+}
+
+/// Stores 3 s of sound in two processes, so that both state files exist.
+fn store_talk(directory: &Path) -> TurnLogs {
+    let logs = build_logs(&encode_talk(4, 4)[..300]);
+    TestStore::open(directory).store_records(&logs, |record| record.time < convert_to_time(1));
+    TestStore::open(directory).store_records(&logs, |_| true);
+    logs
+}
+
+#[test]
+fn state_that_is_torn_at_any_byte_leaves_the_previous_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let logs = store_talk(directory.path());
+    let whole_log = Vec::from_iter(logs.records.iter().flat_map(|record| record.bytes.clone()));
+    assert_eq!(read_base_log(directory.path()), whole_log);
+    let later_record = logs
+        .records
+        .iter()
+        .find(|record| record.time >= convert_to_time(1));
+    let previous_log = &whole_log[..later_record.unwrap().offset as usize];
+    let path = get_turn_path(directory.path(), &logs).join("state-0");
+    let state = fs::read(&path).unwrap();
+    for length in 0..state.len() - 1 {
+        let mut damaged_state = state.clone();
+        damaged_state[length] ^= 4;
+        for bytes in [&state[..length], &damaged_state] {
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(
+                read_base_log(directory.path()),
+                previous_log,
+                "byte {length}"
+            );
+        }
+    }
+}
+
+#[test]
+fn bytes_without_a_commit_are_not_held() {
+    let (directory, logs) = (tempfile::tempdir().unwrap(), build_logs(&encode_talk(1, 1)));
+    let mut store = TestStore::open(directory.path());
+    (store
+        .files
+        .write_bytes(logs.turn.get_log(Layer::Base), 0, &logs.records[0].bytes))
+    .unwrap();
+    drop(store);
+    assert!(read_stored_logs(directory.path()).unwrap().is_empty());
+}
+
+#[test]
+fn write_far_into_a_log_and_across_segments_needs_no_large_file() {
+    let (directory, logs) = (tempfile::tempdir().unwrap(), build_logs(&encode_talk(1, 1)));
+    let (log, offset, bytes) = (logs.turn.get_log(Layer::Camera), (5 << 30) - 3, b"abcdefg");
+    let (mut store, mut state) = (TestStore::open(directory.path()), LogState::default());
+    store.files.write_bytes(log, offset, bytes).unwrap();
+    state.held[Layer::Camera as usize].insert(offset..offset + 7);
+    store.files.commit_turn(logs.turn, state);
+    drop(store);
+    let stored = read_stored_logs(directory.path()).unwrap().remove(0);
+    assert_eq!(stored.read_bytes(stored.ranges[0].clone()).unwrap(), bytes);
+    let entries = get_turn_path(directory.path(), &logs).read_dir().unwrap();
+    let total_bytes: u64 = entries
+        .map(|entry| entry.unwrap().metadata().unwrap().len())
+        .sum();
+    assert!(total_bytes < 9 << 20, "{total_bytes}");
+}
+
+#[test]
+fn truncated_segment_drops_the_logs_and_keeps_their_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let logs = store_talk(directory.path());
+    let path = get_turn_path(directory.path(), &logs).join("base-0.log");
+    File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .set_len(1000)
+        .unwrap();
+    assert!(read_stored_logs(directory.path()).unwrap().is_empty());
+    TestStore::open(directory.path())
+        .store_records(&logs, |record| record.time < convert_to_time(1));
+    let paths = list_files(directory.path());
+    let frame_counts = paths.iter().map(|path| decode_frames(path, "a").len());
+    assert_eq!(Vec::from_iter(frame_counts), [100, 300]);
+}
+
+#[test]
+fn changed_byte_of_a_log_costs_only_its_record() {
+    let (directory, logs) = (
+        tempfile::tempdir().unwrap(),
+        build_logs(&encode_talk(4, 4)[..300]),
+    );
+    TestStore::open(directory.path())
+        .store_records(&logs, |record| record.time < convert_to_time(1));
+    let path = get_turn_path(directory.path(), &logs).join("base-0.log");
+    let file = File::options().write(true).open(path).unwrap();
+    // These are a record's type, its length and its content.
+    for (index, position) in [(20, 0), (40, 1), (60, 30)] {
+        let (record, bit) = (&logs.records[index], 0x80);
+        file.write_all_at(
+            &[record.bytes[position] ^ bit],
+            record.offset + position as u64,
+        )
+        .unwrap();
+    }
+    TestStore::open(directory.path())
+        .store_records(&logs, |record| record.time >= convert_to_time(1));
+    let path = &list_files(directory.path())[0];
+    assert_eq!(decode_frames(path, "a").len(), 297);
+    assert_eq!(read_summary(path).unwrap().missing_base_ms, 60);
+}
+
+#[test]
+fn deleted_logs_are_reported_and_opened_again() {
+    let (directory, logs) = (tempfile::tempdir().unwrap(), build_logs(&encode_talk(1, 1)));
+    let mut store = TestStore::open(directory.path());
+    store.store_records(&logs, |_| true);
+    wait_until(|| !list_files(directory.path()).is_empty());
+    fs::remove_dir_all(directory.path().join(LOG_DIRECTORY_NAME)).unwrap();
+    wait_until(|| !store.files.is_valid());
+    wait_until(|| {
+        store
+            .recorder
+            .get_status()
+            .error
+            .is_some_and(|error| error.contains("deleted"))
+    });
+    let (_, turns) = store
+        .recorder
+        .get_store()
+        .open_logs(Duration::from_secs(30))
+        .unwrap();
+    assert!(turns.is_empty());
+}
+
+#[test]
+fn logs_go_a_day_after_their_files_were_deleted_and_no_file_returns() {
+    let directory = tempfile::tempdir().unwrap();
+    let turn_path = get_turn_path(directory.path(), &store_talk(directory.path()));
+    let set_age = |age_h: u64| {
+        for name in ["state-0", "state-1"] {
+            let file = File::options()
+                .write(true)
+                .open(turn_path.join(name))
+                .unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_secs(3600 * age_h))
+                .unwrap();
+        }
+        drop(TestStore::open(directory.path()));
+        (turn_path.exists(), list_files(directory.path()).len())
+    };
+    assert_eq!(set_age(9000), (true, 1));
+    fs::remove_file(&list_files(directory.path())[0]).unwrap();
+    assert_eq!(set_age(23), (true, 0));
+    assert_eq!(set_age(25), (false, 0));
+}

@@ -1,0 +1,148 @@
+//! Stores and repairs the lesson of a station that records.
+//!
+//! The driver passes the protocol's lesson inputs through a bounded [queue](exchange) to the lesson
+//! thread, which runs the engine on the [disk](storage) and returns repair packets. The recorder's
+//! thread makes the logs durable and writes the Matroska files. The driver waits for neither.
+
+mod exchange;
+mod progress;
+mod storage;
+mod worker;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use lectern_proto::Station;
+use lectern_record::{Recorder, RecordingStatus};
+use lectern_types::{ChunkOrigin, LessonInput};
+use nix::sys::eventfd::EventFd;
+
+use self::exchange::SharedExchange;
+pub use self::progress::{LessonProgress, MissingBytes};
+use crate::EventSink;
+use crate::clock::{Clock, read_host_clock};
+
+/// The time at the exit for which the lesson thread may write its queue.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The driver's end of the lesson thread.
+pub(crate) struct LessonService {
+    recorder: Recorder,
+    exchange: SharedExchange,
+    /// Is disconnected when the thread ends.
+    exit_receiver: Receiver<()>,
+}
+
+impl LessonService {
+    /// Starts both threads. `waker` makes the driver call [`Self::exchange_data`].
+    pub fn start(
+        directory: &Path,
+        clock: Clock,
+        waker: Arc<EventFd>,
+        is_traced: bool,
+    ) -> Result<Self> {
+        let recorder = Recorder::start(directory)?;
+        let exchange = SharedExchange::default();
+        let context = worker::Context {
+            store: recorder.get_store().clone(),
+            exchange: exchange.clone(),
+            clock,
+            waker,
+            is_traced,
+        };
+        let (exit_sender, exit_receiver) = sync_channel(0);
+        let run_thread = move || {
+            let _exit_sender = exit_sender;
+            context.run_until_closed();
+        };
+        let builder = std::thread::Builder::new().name("lesson".into());
+        (builder.spawn(run_thread)).context("cannot start the lesson thread")?;
+        Ok(Self {
+            recorder,
+            exchange,
+            exit_receiver,
+        })
+    }
+
+    /// Gives `station` the repair packets that are ready.
+    pub fn supply_repair_packets(&self, station: &mut Station) {
+        let mut exchange = self.exchange.lock();
+        (exchange.repair_bodies.drain(..)).for_each(|body| station.push_repair_packet(body));
+        exchange.repair_demand = station.get_repair_demand();
+    }
+
+    /// Queues the lesson inputs of `station`, whose checkpoint is current, and traces what became held.
+    pub fn exchange_data(&self, station: &mut Station, sink: &mut Option<Box<dyn EventSink>>) {
+        let inputs = Vec::from_iter(std::iter::from_fn(|| station.poll_lesson_input()));
+        if let Some(sink) = sink {
+            for input in &inputs {
+                if let LessonInput::Chunk(chunk) = input
+                    && chunk.origin == ChunkOrigin::Captured
+                {
+                    sink.record_lesson_chunk(read_host_clock(), chunk);
+                }
+            }
+        }
+        let dropped_count = self
+            .exchange
+            .push_inputs(inputs, station.get_repair_demand());
+        if dropped_count > 0 {
+            (self.recorder.get_store()).record_dropped_frames(dropped_count);
+        }
+        if let Some(sink) = sink {
+            self.trace_held_ranges(sink.as_mut());
+        }
+    }
+
+    /// Returns the health of the disk.
+    pub fn get_status(&self) -> RecordingStatus {
+        let mut status = self.recorder.get_status();
+        status.backlog = status.backlog.max(self.exchange.lock().get_backlog());
+        status
+    }
+
+    /// Returns what the current or last seminar lacks.
+    pub fn get_progress(&self) -> LessonProgress {
+        self.exchange.lock().progress
+    }
+
+    /// Stores what has been queued, and finishes the files. Fails if the disk has not taken all of it.
+    pub fn finish_recording(mut self, sink: &mut Option<Box<dyn EventSink>>) -> Result<()> {
+        self.exchange.close();
+        let is_stalled =
+            self.exit_receiver.recv_timeout(EXIT_TIMEOUT) == Err(RecvTimeoutError::Timeout);
+        if let Some(sink) = sink {
+            self.trace_held_ranges(sink.as_mut());
+        }
+        let result = self.recorder.finish_recording().and_then(|()| {
+            match is_stalled || self.exchange.lock().has_chunks() {
+                true => Err(io::Error::other("the disk is stalled or has failed")),
+                false => Ok(()),
+            }
+        });
+        if let Err(error) = result {
+            bail!(
+                "cannot finish the recording: {error}; the frames that waited for it are not \
+                 recorded, unless repair brings them after the next start"
+            );
+        }
+        Ok(())
+    }
+
+    fn trace_held_ranges(&self, sink: &mut dyn EventSink) {
+        let ranges = std::mem::take(&mut self.exchange.lock().held_ranges);
+        for (time, log, range) in ranges {
+            sink.record_lesson_range(time, log, range);
+        }
+    }
+}
+
+impl Drop for LessonService {
+    fn drop(&mut self) {
+        self.exchange.close();
+    }
+}
