@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use lectern_types::*;
 use lectern_wire::field::write_field;
+use lectern_wire::lesson::LogPosition;
+use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
+use lectern_wire::lesson::record::{AudioFrame, Record, RecordContent};
+use lectern_wire::lesson::repair::{self, Catalog, RepairBody, TurnSummary, WindowLog};
 use lectern_wire::media::*;
 use lectern_wire::state::{Directives, ItemKind, ItemSymbol, SpeakerReport, StateBody, Summary};
 use lectern_wire::*;
@@ -57,6 +61,7 @@ fn read_vector(introduction: &str) -> Vec<u8> {
         include_str!("../../../docs/protocol-state.md"),
         include_str!("../../../docs/protocol-decks.md"),
         include_str!("../../../docs/protocol-files.md"),
+        include_str!("../../../docs/protocol-lesson.md"),
     );
     let (_, text) = pages
         .split_once(&format!("Test vector: {introduction}"))
@@ -275,4 +280,62 @@ fn page_turn_and_its_object_match_their_vectors() {
     assert_eq!(key.encrypt_page(&[0, 0, 1, 0x65]), object);
     assert_eq!(key.decrypt_page(&object), Some(vec![0, 0, 1, 0x65]));
     assert_eq!(PageKey([3; 32]).decrypt_page(&object), None);
+}
+
+/// The page's bytes were computed from its text with Python.
+#[test]
+fn lesson_bodies_match_their_vectors() {
+    let grant = GrantId {
+        slot: Slot::ALL[2],
+        nonce: 0x0123_4567_89ab_cdef,
+    };
+    let turn = TurnId { grant, epoch: 1 };
+    let record = Record {
+        capture_time: WireTime(90_000),
+        content: RecordContent::Audio(AudioFrame {
+            index: FrameIndex(5),
+            rtp_timestamp: 2400,
+            data: "Opus".into(),
+        }),
+    };
+    let bytes = record.encode(turn.get_log(Layer::Base), 300);
+    assert_eq!(bytes, read_vector("audio frame 5"));
+
+    let position = LogPosition {
+        epoch: 1,
+        layer: Layer::Base,
+        offset: 300,
+    };
+    let (mut body, bytes) = (vec![LITERAL_BODY_TYPE], &bytes[..4]);
+    Literal { position, bytes }.write(&mut body);
+    assert_eq!(body, read_vector("a literal"));
+
+    let window = repair::Window {
+        layer: Layer::Base,
+        density: 2,
+        logs: vec![WindowLog {
+            turn,
+            age_row_count: 1,
+            spans: vec![100..925_000, 925_100..1_000_000],
+        }],
+    };
+    let catalog = Catalog {
+        is_repairer: true,
+        turns: vec![TurnSummary {
+            id: turn,
+            seminar_id: Some(5),
+            start_age_s: 70,
+            end_age_s: 10,
+            log_bytes: [1_020_000, 0, 300],
+            is_final: true,
+            is_complete: true,
+        }],
+    };
+    for (body, introduction) in [
+        (RepairBody::Window(window), "a window of density"),
+        (RepairBody::Catalog(catalog), "a repairer's catalog"),
+    ] {
+        assert_eq!(body.to_bytes(), read_vector(introduction));
+        assert_eq!(RepairBody::parse(&read_vector(introduction)), Ok(body));
+    }
 }

@@ -162,3 +162,45 @@ pub(super) fn measure_growth<S: LessonStorage>(
         measure().unwrap_or(0)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::Layer;
+    use lectern_wire::lesson::repair::RepairBody;
+
+    use super::*;
+    use crate::{MemoryStorage, TurnState};
+
+    fn read_vector(introduction: &str) -> Vec<u8> {
+        let page = include_str!("../../../../docs/protocol-lesson.md");
+        let (_, text) = page
+            .split_once(&format!("Test vector: {introduction}"))
+            .unwrap();
+        let block = text.split("```").nth(1).unwrap();
+        hex::decode(block.split_whitespace().collect::<String>()).unwrap()
+    }
+
+    /// The page's bytes were computed from its text with Python.
+    #[test]
+    fn equation_matches_its_vector() {
+        let window_body = read_vector("a window");
+        let Ok(RepairBody::Window(window)) = RepairBody::parse(&window_body) else {
+            panic!("the vector is not a window");
+        };
+        let mut turn = TurnState::new(window.logs[0].turn, 0);
+        turn.logs[0].held.extend([100..925_000, 925_100..1_020_000]);
+        let mut logs = Logs::new(MemoryStorage::default());
+        let bytes: Vec<u8> = (0..1_020_000).map(|offset| (offset % 251) as u8).collect();
+        (logs
+            .storage
+            .write_log(turn.id.get_log(Layer::Base), 0, &bytes))
+        .unwrap();
+        logs.restore_turn(turn);
+        let mut stream = Stream::new(1000);
+        stream.set_window(Some(window));
+        let bodies = std::iter::from_fn(|| stream.build_packet(&mut logs, true));
+        let mut body = bodies.filter(|body| *body != window_body).nth(28).unwrap();
+        body.drain(18..10 + SYMBOL_BYTES - 8);
+        assert_eq!(body, read_vector("round 1,000"));
+    }
+}

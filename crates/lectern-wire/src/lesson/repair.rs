@@ -352,3 +352,47 @@ fn write_turn(body: &mut Vec<u8>, turn: TurnId) {
     body.put_u64(turn.grant.nonce);
     write_varint(body, turn.epoch.into());
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TURN: &str = "020123456789abcdef01";
+
+    #[test]
+    fn bodies_past_a_limit_are_refused() {
+        let symbol = "00".repeat(SYMBOL_BYTES);
+        for (body, field_name) in [
+            (format!("010000 {TURN} 00 02 0001"), "window density"),
+            (format!("010008 {TURN} 00 02 0000"), "window span"),
+            (format!("010008 {TURN} 00 04 0001 0001"), "window span"),
+            (
+                format!("010008 {TURN} 00 09 c00000ffffffffff 01"),
+                "window span",
+            ),
+            (format!("010008 {TURN} 80010000 02 0001"), "row age"),
+            (format!("010008 {TURN} 00 05 00 89000001"), "window size"),
+            (
+                format!("010008 {TURN} 00 02 0001 {TURN} 00 02 0201"),
+                "repeated window log",
+            ),
+            (
+                format!("02 00000000 00000000 00 {symbol} 81000001"),
+                "window growth",
+            ),
+            (
+                format!("02 00000000 00000000 00 {symbol} 01 01 01 01 01"),
+                "length",
+            ),
+            (format!("0300 10 {TURN} 00 01 02 000000"), "turn age"),
+        ] {
+            let bytes = hex::decode(body.replace(' ', "")).unwrap();
+            assert_eq!(
+                RepairBody::parse(&bytes),
+                Err(ParseError::Invalid(field_name))
+            );
+        }
+        let largest_window = hex::decode(format!("010008{TURN}00050089000000")).unwrap();
+        assert!(RepairBody::parse(&largest_window).is_ok());
+    }
+}
