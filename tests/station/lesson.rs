@@ -87,11 +87,6 @@ impl Lecture {
         for (kind, frames_per_second) in [(MediaKind::Audio, 100), (MediaKind::Video, 30)] {
             let [sent, stored] = [&own, &received].map(|path| read_frames(path, kind));
             let equal_count = sent.iter().zip(&stored).take_while(|(a, b)| a == b).count();
-            eprintln!(
-                "TAIL {kind:?} {} {} {equal_count}",
-                sent.len(),
-                stored.len()
-            );
             assert!(
                 equal_count > 8 * frames_per_second
                     && equal_count + frames_per_second >= sent.len(),

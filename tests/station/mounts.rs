@@ -234,7 +234,7 @@ fn missing_disk_is_reported_and_gets_what_was_stored_under_its_mount_point() {
     );
     drop(station);
     run_to_success(&mut network.create_command("umount -nl srv disk"));
-    assert_eq!(count_recordings(&recordings), 0);
+    assert_eq!(recordings.read_dir().unwrap().count(), 0);
 }
 
 /// Makes `disk` a file system that [`mount_disk`] mounts at `srv`, and that keeps its files in between.

@@ -21,6 +21,7 @@ import { ClassroomPanel } from "./moderation/classroom-panel.js";
 import { showUnhandledErrors } from "./notices.js";
 import { PollPanel } from "./polls/poll-panel.js";
 import { QuestionsPanel } from "./questions/questions-panel.js";
+import { LessonStatus } from "./recordings/lesson-status.js";
 import { RecordingsPanel } from "./recordings/recordings-panel.js";
 import { ChairTools } from "./seminar/chair-tools.js";
 import { SessionPanel } from "./seminar/session-panel.js";
@@ -74,6 +75,7 @@ function startViews(session) {
     classroom,
     new FilesPanel(app),
     new RecordingsPanel(app),
+    new LessonStatus(session),
     new SessionPanel(session),
     new LinkPanel(app, tiles),
     new PlayoutDelay(session),

@@ -133,6 +133,13 @@ interface Outage {
   video_end_ms: number;
 }
 
+interface LessonState {
+  is_recording: boolean;
+  is_repaired: boolean;
+  missing_bytes: { base: number; screen: number; camera: number };
+  repair_progress: number;
+}
+
 // GET /api/recordings/{id}. The list has no outages, chapters or warnings of a seminar.
 interface RecordedSeminar {
   id: string;
@@ -142,6 +149,8 @@ interface RecordedSeminar {
   speakers: string[];
   recording: boolean;
   lost_ms: number;
+  missing_sound_ms: number;
+  missing_picture_bytes: number;
   outage_count: number;
   cut_off: boolean;
   outages?: Outage[];
@@ -263,6 +272,7 @@ interface StationState {
   own: OwnStatus;
   link: LinkStats;
   audio_loss: AudioLoss;
+  lesson: LessonState;
   local_drop_count: number;
   problems: { kind: string; message: string }[];
 }

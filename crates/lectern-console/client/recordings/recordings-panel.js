@@ -12,10 +12,15 @@ const POLL_INTERVAL_MS = 1000;
 const getTitle = ({ title }) => title || "Untitled seminar";
 
 /** @param {RecordedSeminar} seminar */
-function describeLosses({ lost_ms, outage_count, cut_off }) {
+function describeLosses({ lost_ms, outage_count, cut_off, missing_sound_ms, missing_picture_bytes }) {
   const cost = lost_ms > 0 ? formatLength(lost_ms) : "part of a speaker's turn";
   const outages = outage_count > 0 ? `${formatCount(outage_count, "outage")} cost ${cost}. ` : "";
-  return outages + (cut_off ? "The recording breaks off, so its end may be missing." : "");
+  const parts = [
+    missing_sound_ms > 0 ? `${missing_sound_ms < 1000 ? "under 1 s" : formatLength(missing_sound_ms)} of sound` : "",
+    missing_picture_bytes > 0 ? `${formatSize(missing_picture_bytes)} of moving pictures` : "",
+  ].filter(Boolean);
+  const gaps = parts.length > 0 ? `It lacks ${parts.join(" and ")}. ` : "";
+  return outages + gaps + (cut_off ? "The recording breaks off, so its end may be missing." : "");
 }
 
 /** @param {RecordedSeminar} seminar */

@@ -3,6 +3,7 @@
 mod chair;
 mod geometry;
 mod id;
+mod lesson;
 mod poll;
 mod request;
 mod state;
@@ -10,6 +11,7 @@ mod state;
 pub use chair::*;
 pub use geometry::*;
 pub use id::*;
+pub use lesson::*;
 pub use poll::*;
 pub use request::*;
 pub use state::*;

@@ -14,8 +14,8 @@ use lectern_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Area, CountdownResponse, GrantText, PollRecordResponse, PollResponse, Position, QuestionIdText,
-    ReplyResponse,
+    Area, CountdownResponse, GrantText, LessonResponse, PollRecordResponse, PollResponse, Position,
+    QuestionIdText, ReplyResponse,
 };
 
 /// Random, because the kernel's process ID can repeat after a reboot or in a container.
@@ -81,6 +81,9 @@ pub struct StateResponse {
     /// The other speakers' audio that missed the playout deadline.
     #[serde(default)]
     pub audio_loss: AudioLoss,
+    /// Whether the seminar is recorded, and what this station lacks of it.
+    #[serde(default)]
+    pub lesson: LessonResponse,
     /// Datagrams that this host's kernel dropped.
     pub local_drop_count: u64,
     /// What an operator should look into.
@@ -329,6 +332,7 @@ impl StateResponse {
             // It is read after `requested_media`, so that a shutdown's release is never seen without it.
             is_stopping: station.is_stopping(),
             audio_loss: station.get_audio_loss(),
+            lesson: LessonResponse::new(&status),
             local_drop_count: status.local_drop_count,
             problems: status.problems,
         }

@@ -11,7 +11,7 @@ use lectern_files::{
     MARKER_DIRECTORY, check_free_space, copy_transfer_records, get_descriptor_path, iter_names,
     was_removed_from,
 };
-use lectern_record::is_unfinished;
+use lectern_record::{LOG_DIRECTORY_NAME, is_unfinished};
 use nix::sys::statvfs::fstatvfs;
 use tempfile::NamedTempFile;
 
@@ -128,6 +128,15 @@ impl HiddenFiles {
                     Err(error) => result = result.and(Err(error)),
                 }
             }
+        }
+        if kind == ProblemKind::Recording
+            && matches!(result, Ok(true))
+            && self.min_write_time.is_none()
+            && source.join(LOG_DIRECTORY_NAME).exists()
+            && !is_backing_directory(&source, target)?
+        {
+            // The moved files have their content, and nothing else would free their space.
+            fs::remove_dir_all(source.join(LOG_DIRECTORY_NAME))?;
         }
         if kind == ProblemKind::Files && result.is_ok() {
             // With a `min_time`, the records stay in `source`.
