@@ -4,7 +4,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lectern_station::{FilesView, OutgoingFile, OutgoingState};
@@ -13,6 +13,8 @@ use ureq::SendBody;
 use super::client::{Client, ConnectionArguments, escape_controls};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A station that does not answer for this long is not merely restarting.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -112,11 +114,18 @@ impl Read for UnchangedFile {
 /// Shows the progress until the transfer ends. Without a terminal, it prints each phase once.
 fn follow_transfer(client: &Client, id: &str) -> Result<()> {
     let is_terminal = io::stderr().is_terminal();
-    let mut previous_state = None;
+    let (mut previous_state, mut reply_time) = (None, Instant::now());
     loop {
-        let files: FilesView = client.get_json("/api/files")?;
+        let files: FilesView = match client.get_json("/api/files") {
+            Err(_) if reply_time.elapsed() < RESTART_TIMEOUT => {
+                std::thread::sleep(POLL_INTERVAL);
+                continue;
+            }
+            result => result.context("the station continues the transfer when it starts again")?,
+        };
         let file = files.outgoing.iter().find(|file| file.id == id);
-        let file = file.context("the transfer was cancelled, or the station restarted")?;
+        let file = file.context("the transfer was cancelled, or the station has lost it")?;
+        reply_time = Instant::now();
         if is_terminal {
             // This replaces the previous line of progress.
             let erasure = previous_state.map_or("", |_| "\x1b[A\x1b[K");

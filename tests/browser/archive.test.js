@@ -132,10 +132,14 @@ describe("files and recordings", () => {
     assert.ok(["PK", "Slide 1.png", "Slide 2.png"].every((text) => content.includes(text)));
   });
 
-  it("keeps listing a transfer that a restart of the station ended", async () => {
+  it("continues a transfer after a restart of the station", async () => {
     await senderStation.restart();
+    await waitUntil("the new process repeats the file", async () =>
+      (await senderStation.getState()).files.outgoing.some((file) => file.state === "repeating"),
+    );
     await sender.keyboard.press("Shift+F");
-    await waitForText(sender, "#outgoing-files .failed", /ü\.html[^]*the station restarted/);
+    await waitForText(sender, "#outgoing-files", /ü\.html[^]*Repeating/);
+    assert.equal(await sender.locator("#outgoing-files .failed").count(), 0);
     assert.deepEqual([sender.errors, receiver.errors, student.errors], [[], [], []]);
   });
 });

@@ -1,5 +1,7 @@
 //! Files between real stations: the API, the command line and disk faults.
 
+mod restarts;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
@@ -11,7 +13,7 @@ use lectern_trace::scenario::{Link, Profile};
 use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
-use crate::support::{Signal, create_command, wait_until};
+use crate::support::{create_command, wait_until};
 
 const NAME: &str = "Übung <1> & \"2\".html";
 const ENCODED_NAME: &str = "%C3%9Cbung%20%3C1%3E%20%26%20%222%22.html";
@@ -327,28 +329,5 @@ fn file_that_changes_during_its_upload_is_not_sent() {
         let message = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
         assert!(byte_count.unwrap() < SIZE_BYTES, "the upload was completed");
         assert!(message.contains("changed while it was read"), "{message}");
-    }
-}
-
-#[test]
-fn transfer_that_a_restart_ended_is_listed_as_failed_until_it_is_sent_again() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let mut sender = network.start_station(0, "--state-directory state");
-    for signal in [Signal::SIGKILL, Signal::SIGTERM] {
-        let response = sender
-            .client
-            .post_bytes("/api/files?name=a.bin&repeat_s=90", &[7; 3000]);
-        assert!(response.unwrap().is_success());
-        sender.process.send_signal(signal);
-        sender.process.wait_for_exit(TIMEOUT);
-        sender = network.start_station(0, "--state-directory state");
-        let files = wait_until("the transfer is listed", TIMEOUT, || {
-            Some(sender.get_state().files.outgoing).filter(|files| !files.is_empty())
-        });
-        let [file] = &files[..] else {
-            panic!("{files:?}")
-        };
-        assert_eq!((&*file.name, file.state), ("a.bin", OutgoingState::Failed));
-        assert!(file.error.as_ref().unwrap().contains("restarted"));
     }
 }

@@ -29,4 +29,5 @@ mod stored_state;
 mod studio;
 mod tracks;
 mod transcoding;
+mod usb_disks;
 mod viewers;

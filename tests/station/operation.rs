@@ -203,7 +203,7 @@ fn silence_a_missing_echo_and_unreadable_packets_are_diagnosed() {
     assert!(
         station
             .wait_for_problem(ProblemKind::NewerFormatVersion)
-            .contains("version 34 and this station reads only version 2; upgrade this station")
+            .contains("version 35 and this station reads only version 3; upgrade this station")
     );
     assert_eq!(station.find_problem(ProblemKind::NothingArriving), None);
     socket.send_to(b"another protocol", downlink).unwrap();

@@ -6,8 +6,8 @@ use std::num::NonZero;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use lectern_files::rename_without_replacing;
 use rayon::prelude::*;
-use tempfile::TempPath;
 
 use crate::audio::{AUDIO_FILE, SpeechTicks, mix_audio};
 use crate::chapters::{Chapter, SlideFinder, format_metadata};
@@ -76,13 +76,11 @@ impl Renderer<'_> {
         File::open(&path)
             .and_then(|file| file.sync_all())
             .map_err(&convert_error)?;
-        let path = TempPath::try_from_path(path).map_err(&convert_error)?;
-        let result = if may_overwrite {
-            path.persist(output)
-        } else {
-            path.persist_noclobber(output)
+        let result = match may_overwrite {
+            true => std::fs::rename(&path, output),
+            false => rename_without_replacing(&path, output),
         };
-        result.map_err(|error| convert_error(error.error))?;
+        result.map_err(&convert_error)?;
         sync_directory_entry(output).map_err(&convert_error)
     }
 

@@ -18,7 +18,10 @@ use tempfile::NamedTempFile;
 
 use crate::disk::{is_same_file, sync_directory};
 use crate::hashing::HashQueue;
-use crate::marker::{FileVersion, Marker, open_file};
+use crate::marker::{FileVersion, Marker, backdate_coarse_time, open_file};
+use crate::names::{
+    create_with_free_name, iter_numbered_names, list_name_forms, rename_without_replacing,
+};
 use crate::transfers::{TRANSFER_DIRECTORY, format_transfer_id};
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
@@ -230,12 +233,28 @@ impl FilesDirectory {
         sync_directory(&directory)
     }
 
-    /// Looks for the file under its name or a numbered one, and marks it.
+    /// Looks for the file under each form of its name, and marks it.
     pub fn adopt_copy(&mut self, descriptor: &FileDescriptor) -> io::Result<CopySearch> {
+        let mut search = CopySearch::Missing;
+        for form in list_name_forms(&descriptor.name) {
+            match self.adopt_numbered_copy(&form, descriptor)? {
+                CopySearch::Adopted => return Ok(CopySearch::Adopted),
+                CopySearch::Pending => search = CopySearch::Pending,
+                CopySearch::Missing => {}
+            }
+        }
+        Ok(search)
+    }
+
+    fn adopt_numbered_copy(
+        &mut self,
+        form: &str,
+        descriptor: &FileDescriptor,
+    ) -> io::Result<CopySearch> {
         let mut search = CopySearch::Missing;
         // A user may have removed any of the received files with a lower number.
         let mut gap_count = 0;
-        for name in iter_names(&descriptor.name) {
+        for name in iter_numbered_names(form) {
             let path = self.path.join(&name);
             let Ok(metadata) = path.symlink_metadata() else {
                 gap_count += 1;
@@ -274,25 +293,23 @@ impl FilesDirectory {
     /// Gives the synchronized `file` the first free form of its name, and returns that.
     pub fn add_file(
         &mut self,
-        mut file: NamedTempFile,
+        file: NamedTempFile,
         descriptor: &FileDescriptor,
     ) -> io::Result<String> {
-        for name in iter_names(&descriptor.name) {
-            match file.persist_noclobber(self.path.join(&name)) {
-                Ok(file) => {
-                    let marker = Marker {
-                        hash: descriptor.hash,
-                        version: FileVersion::new(&file.metadata()?),
-                    };
-                    return self.mark_file(&name, &marker, descriptor).map(|()| name);
-                }
-                Err(error) if error.error.kind() == io::ErrorKind::AlreadyExists => {
-                    file = error.file
-                }
-                Err(error) => return Err(error.error),
-            }
-        }
-        unreachable!("the names never end")
+        // Some FUSE drivers set a file's times when it is closed.
+        let mut path = file.into_temp_path();
+        backdate_coarse_time(&path);
+        let name = create_with_free_name(&descriptor.name, |name| {
+            rename_without_replacing(&path, &self.path.join(name))
+        })?;
+        path.disable_cleanup(true);
+        let marker = Marker {
+            hash: descriptor.hash,
+            version: FileVersion::new(&self.path.join(&name).symlink_metadata()?),
+        };
+        // If case is ignored, a removed file's marker would keep its own spelling of the name.
+        _ = fs::remove_file(self.path.join(MARKER_DIRECTORY).join(&name));
+        self.mark_file(&name, &marker, descriptor).map(|()| name)
     }
 
     /// The file's entry is synchronized before its marker, and the marker before it is listed.
@@ -317,6 +334,7 @@ impl FilesDirectory {
         let mut file = File::create(&new_path)?;
         file.write_all(&marker.to_bytes())?;
         file.sync_data()?;
+        drop(file);
         fs::rename(new_path, marker_directory.join(name))?;
         sync_directory(&marker_directory)
     }
@@ -348,11 +366,4 @@ fn lock_directory(path: &Path) -> io::Result<File> {
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another station uses it")),
         _ => Ok(handle),
     }
-}
-
-/// Yields `notes.pdf`, `notes (2).pdf`, `notes (3).pdf` and so on.
-pub fn iter_names(name: &str) -> impl Iterator<Item = String> {
-    let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
-    let numbered_names = (2u64..).map(move |number| format!("{stem} ({number}){extension}"));
-    std::iter::once(name.to_owned()).chain(numbered_names)
 }

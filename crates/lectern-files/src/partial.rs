@@ -3,7 +3,7 @@
 //! Every record has a checksum and is written once, so no order of writes is required: after a power
 //! loss, each block has the records up to its first damaged one.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{File, Permissions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ use tempfile::NamedTempFile;
 
 use crate::code::decode_block;
 use crate::disk::{check_free_space, is_same_file, sync_directory};
+use crate::symbol_file::SymbolFile;
 
 /// Names the stored format. Its last byte is the version.
 const SIGNATURE: &[u8; 16] = b"Lectern symbols\x01";
@@ -53,16 +54,13 @@ struct Output {
 /// The reading of an earlier process's records, one block at a time.
 struct Loading {
     block_count: usize,
-    /// The file's size on the disk, which stands in for the symbols that have not been counted.
-    allocated_bytes: u64,
     /// The block index, the ID and the data of each new symbol whose block has not been read.
     deferred_symbols: Vec<(u16, u32, Vec<u8>)>,
 }
 
 pub(crate) struct PartialFile {
     pub descriptor: FileDescriptor,
-    path: PathBuf,
-    file: File,
+    file: SymbolFile,
     /// The sorted IDs of each block's stored symbols.
     symbol_ids: Vec<Vec<u32>>,
     loading: Option<Loading>,
@@ -94,7 +92,7 @@ impl PartialFile {
         let path = directory.join(descriptor.get_id().to_string());
         let file = file.persist(&path)?;
         sync_directory(directory)?;
-        Ok(Self::new(descriptor.clone(), path, file))
+        Ok(Self::new(descriptor.clone(), path, file)?)
     }
 
     /// Returns `None` unless `path` is a file of this format version under its own ID.
@@ -110,10 +108,9 @@ impl PartialFile {
         else {
             return Ok(None);
         };
-        let mut partial = Self::new(descriptor, path.into(), file);
+        let mut partial = Self::new(descriptor, path.into(), file)?;
         partial.loading = Some(Loading {
             block_count: 0,
-            allocated_bytes: partial.file.metadata()?.blocks() * 512,
             deferred_symbols: Vec::new(),
         });
         partial.load_next_block()?;
@@ -148,29 +145,30 @@ impl PartialFile {
         Ok(true)
     }
 
-    fn new(descriptor: FileDescriptor, path: PathBuf, file: File) -> Self {
-        Self {
-            symbol_ids: vec![Vec::new(); descriptor.get_block_count() as usize],
+    fn new(descriptor: FileDescriptor, path: PathBuf, file: File) -> io::Result<Self> {
+        let block_count = descriptor.get_block_count();
+        let region_bytes = (get_block_capacity(&descriptor) * get_record_bytes(&descriptor)) as u64;
+        Ok(Self {
+            symbol_ids: vec![Vec::new(); block_count as usize],
             descriptor,
-            path,
-            file,
+            file: SymbolFile::open(path, file, HEADER_BYTES, region_bytes, block_count)?,
             loading: None,
             sources: Vec::new(),
             is_synced: true,
             output: None,
             failed_symbol_count: 0,
-        }
+        })
     }
 
-    /// Returns the share of the file's size for which it has symbols.
+    /// Returns the share of the file's size for which it has symbols. Blocks are sent in turn, so
+    /// those that have been read stand in for the others.
     pub fn get_received_bytes(&self) -> u64 {
-        if let Some(loading) = &self.loading {
-            return loading.allocated_bytes.min(self.descriptor.size_bytes);
-        }
+        let block_count =
+            (self.loading.as_ref()).map_or(self.symbol_ids.len(), |it| it.block_count);
         let required_count = usize::from(self.descriptor.block_symbol_count);
         let blocks = self.symbol_ids.iter();
         let count: usize = blocks.map(|ids| ids.len().min(required_count)).sum();
-        self.descriptor.size_bytes * count as u64 / (required_count * self.symbol_ids.len()) as u64
+        self.descriptor.size_bytes * count as u64 / (required_count * block_count) as u64
     }
 
     /// Returns the disk space that it still needs. The symbols are kept until all content is written.
@@ -180,35 +178,43 @@ impl PartialFile {
         // All that the symbols take is deducted, so that they never make their own file too large.
         let record_count: usize = self.symbol_ids.iter().map(Vec::len).sum();
         let padding_bytes = 2 * (self.symbol_ids.len() + 1) * PAGE_BYTES;
-        let symbol_bytes = (record_count * self.get_record_bytes() + padding_bytes) as u64;
-        (2 * self.descriptor.size_bytes).saturating_sub(symbol_bytes + decoded_bytes)
+        let symbol_bytes =
+            (record_count * get_record_bytes(&self.descriptor) + padding_bytes) as u64;
+        let used_bytes = symbol_bytes.max(self.file.read_allocated_bytes());
+        (2 * self.descriptor.size_bytes).saturating_sub(used_bytes + decoded_bytes)
     }
 
     /// Fails unless the rest of the file fits its disk.
     pub fn check_space(&self) -> Result<()> {
-        check_free_space(&self.file, self.get_outstanding_bytes())
+        check_free_space(&self.file.head, self.get_outstanding_bytes())
     }
 
     /// Returns the wall-clock time since its last symbol was written, or zero if that is unknown.
     pub fn read_age(&self) -> Duration {
-        let write_time = self.file.metadata().and_then(|stats| stats.modified());
+        let write_time = self.file.head.metadata().and_then(|stats| stats.modified());
         (write_time.ok().and_then(|time| time.elapsed().ok())).unwrap_or_default()
     }
 
     /// Returns whether its path still names it, which a change of the mounted disk ends.
     pub fn is_current(&self) -> bool {
-        is_same_file(&self.path, &self.file)
+        is_same_file(&self.file.path, &self.file.head)
     }
 
     /// Returns whether its file exists on another disk than `directory`, as after a mount but not a deletion or a renaming.
     pub fn is_on_other_disk(&self, directory: &Path) -> bool {
-        let both_stats = self.file.metadata().ok().zip(directory.metadata().ok());
+        let both_stats = self
+            .file
+            .head
+            .metadata()
+            .ok()
+            .zip(directory.metadata().ok());
         both_stats.is_some_and(|(stats, other)| stats.nlink() > 0 && stats.dev() != other.dev())
     }
 
     /// Returns whether `path` has its symbols or its output.
     pub fn has_path(&self, path: &Path) -> bool {
-        path == self.path || (self.output.as_ref()).is_some_and(|output| output.file.path() == path)
+        path == self.file.path
+            || (self.output.as_ref()).is_some_and(|output| output.file.path() == path)
     }
 
     /// Has [`Self::decode_next_block`] add the symbols of `other`, which is the same file on another disk.
@@ -246,7 +252,7 @@ impl PartialFile {
     pub fn add_symbol(&mut self, symbol: &FileSymbol<'_>) -> io::Result<()> {
         let block_index = usize::from(symbol.block_index);
         let Some(ids) = self.symbol_ids.get(block_index).filter(|ids| {
-            ids.len() < self.get_block_capacity()
+            ids.len() < get_block_capacity(&self.descriptor)
                 && symbol.data.len() == usize::from(self.descriptor.symbol_bytes)
         }) else {
             return Ok(());
@@ -265,8 +271,8 @@ impl PartialFile {
         };
         let mut record = [&symbol.symbol_id.to_be_bytes(), symbol.data].concat();
         record.extend(crc32fast::hash(&record).to_be_bytes());
-        self.file
-            .write_all_at(&record, self.get_record_offset(block_index, ids.len()))?;
+        let (file, offset) = self.file.locate_region(block_index);
+        file.write_all_at(&record, offset + (ids.len() * record.len()) as u64)?;
         self.symbol_ids[block_index].insert(insertion_index, symbol.symbol_id);
         self.is_synced = false;
         Ok(())
@@ -303,7 +309,7 @@ impl PartialFile {
         }
         let Some(block) = decode_block(&self.descriptor, symbols) else {
             self.failed_symbol_count = symbol_count;
-            return Ok(match symbol_count < self.get_block_capacity() {
+            return Ok(match symbol_count < get_block_capacity(&self.descriptor) {
                 true => Decoding::Blocked,
                 false => Decoding::Corrupt,
             });
@@ -319,7 +325,7 @@ impl PartialFile {
             None => Output {
                 file: tempfile::Builder::new()
                     .permissions(Permissions::from_mode(0o644))
-                    .tempfile_in(self.path.with_file_name(""))?,
+                    .tempfile_in(self.file.path.with_file_name(""))?,
                 hasher: Context::new(&SHA256),
                 block_count: 0,
             },
@@ -343,8 +349,9 @@ impl PartialFile {
     }
 
     pub fn remove_symbols(self) {
-        if let Err(error) = fs::remove_file(&self.path) {
-            tracing::warn!(%error, "cannot remove {:?}", self.path);
+        let path = self.file.path.clone();
+        if let Err(error) = self.file.remove_files() {
+            tracing::warn!(%error, "cannot remove {path:?}");
         }
     }
 
@@ -354,10 +361,11 @@ impl PartialFile {
         block_index: usize,
         mut handle_record: impl FnMut(u32, &[u8]),
     ) -> io::Result<()> {
-        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, &self.file);
-        reader.seek(SeekFrom::Start(self.get_record_offset(block_index, 0)))?;
-        let mut record = vec![0; self.get_record_bytes()];
-        for _ in 0..self.get_block_capacity() {
+        let (file, offset) = self.file.locate_region(block_index);
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
+        reader.seek(SeekFrom::Start(offset))?;
+        let mut record = vec![0; get_record_bytes(&self.descriptor)];
+        for _ in 0..get_block_capacity(&self.descriptor) {
             match reader.read_exact(&mut record) {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
                 result => result?,
@@ -369,19 +377,14 @@ impl PartialFile {
         }
         Ok(())
     }
+}
 
-    fn get_block_capacity(&self) -> usize {
-        usize::from(self.descriptor.block_symbol_count) + EXTRA_SYMBOL_COUNT
-    }
+fn get_block_capacity(descriptor: &FileDescriptor) -> usize {
+    usize::from(descriptor.block_symbol_count) + EXTRA_SYMBOL_COUNT
+}
 
-    fn get_record_bytes(&self) -> usize {
-        usize::from(self.descriptor.symbol_bytes) + RECORD_OVERHEAD_BYTES
-    }
-
-    fn get_record_offset(&self, block_index: usize, record_index: usize) -> u64 {
-        let index = (block_index * self.get_block_capacity() + record_index) as u64;
-        HEADER_BYTES + index * self.get_record_bytes() as u64
-    }
+fn get_record_bytes(descriptor: &FileDescriptor) -> usize {
+    usize::from(descriptor.symbol_bytes) + RECORD_OVERHEAD_BYTES
 }
 
 fn parse_header(header: &[u8]) -> Option<FileDescriptor> {

@@ -2,10 +2,11 @@
 //!
 //! Consecutive packets belong to consecutive blocks, so a fade or a cut takes an equal share of
 //! each. Only one block fits in memory, so the symbols are encoded in *batches*, one block at a
-//! time, into a ring of two batches that follows the content in the spool file.
+//! time, into a ring of two batches. The ring has a file of its own, so that neither exceeds the
+//! 4 GiB of FAT32.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -27,24 +28,48 @@ const MIN_BATCH_SYMBOL_COUNT: u64 = 64;
 const DESCRIPTOR_INTERVAL: u64 = 64;
 /// Unsynchronized data is limited to this, so that it cannot stall another file's `fsync`.
 const SYNC_INTERVAL_BYTES: u64 = 32 << 20;
+const HASH_STEP_BYTES: u64 = 1 << 20;
 
-/// A file that is being copied. Its storage has no name, so nothing remains after a crash.
+/// A file that is being copied.
 pub struct SpoolWriter {
     file: File,
+    ring: File,
     name: String,
     size_bytes: u64,
     hasher: Context,
 }
 
 impl SpoolWriter {
-    /// Starts a file in `directory`. `name` must pass [`lectern_wire::file::check_file_name`].
+    /// Starts a copy in `directory` that has no name, so that nothing remains after a crash. `name`
+    /// must pass [`lectern_wire::file::check_file_name`].
     pub fn create(directory: &Path, name: &str) -> Result<Self> {
+        Self::from_content(tempfile::tempfile_in(directory)?, directory, name)
+    }
+
+    /// Like [`Self::create`], with the copy in the file `content`. If that is not empty, call
+    /// [`Self::hash_existing_content`] until it returns `false`.
+    pub fn from_content(content: File, directory: &Path, name: &str) -> Result<Self> {
         Ok(Self {
-            file: tempfile::tempfile_in(directory)?,
+            file: content,
+            ring: tempfile::tempfile_in(directory)?,
             name: name.into(),
             size_bytes: 0,
             hasher: Context::new(&SHA256),
         })
+    }
+
+    /// Reads the next part of what the copy already has, and returns whether there was one.
+    pub fn hash_existing_content(&mut self) -> Result<bool> {
+        let mut data = Vec::new();
+        (&self.file).take(HASH_STEP_BYTES).read_to_end(&mut data)?;
+        self.hasher.update(&data);
+        self.size_bytes += data.len() as u64;
+        Ok(!data.is_empty())
+    }
+
+    /// Makes the copy survive a power loss.
+    pub fn sync_content(&self) -> Result<()> {
+        Ok(self.file.sync_all()?)
     }
 
     /// Returns the number of bytes written.
@@ -74,6 +99,17 @@ impl SpoolWriter {
     /// Encodes the first batch. `transfer_nonce` must be random: it selects the symbols, so that a
     /// receiver can add those of several transfers.
     pub fn finish(self, symbol_bytes: usize, transfer_nonce: u32) -> Result<Spool> {
+        self.finish_at(symbol_bytes, transfer_nonce, transfer_nonce)
+    }
+
+    /// Like [`Self::finish`], with the symbols that the random `first_batch` selects. A resumed
+    /// transfer keeps its nonce, and needs other symbols.
+    pub fn finish_at(
+        self,
+        symbol_bytes: usize,
+        transfer_nonce: u32,
+        first_batch: u32,
+    ) -> Result<Spool> {
         let descriptor = FileDescriptor {
             transfer_nonce,
             size_bytes: self.size_bytes,
@@ -84,6 +120,8 @@ impl SpoolWriter {
         };
         let mut spool = Spool {
             file: self.file,
+            ring: self.ring,
+            first_batch,
             descriptor,
             file_id: FileId(0),
             encoded_block_count: 0,
@@ -97,6 +135,9 @@ impl SpoolWriter {
 /// A file that is ready to be sent.
 pub struct Spool {
     file: File,
+    ring: File,
+    /// Where the batches start in the cycle of symbol IDs.
+    first_batch: u32,
     descriptor: FileDescriptor,
     file_id: FileId,
     /// The number of blocks that have been encoded into the ring, over all batches.
@@ -157,7 +198,7 @@ impl Spool {
         let mut data = vec![0; self.descriptor.symbol_bytes.into()];
         let offset =
             self.get_ring_offset(batch_index, block_index) + symbol_index * data.len() as u64;
-        self.file.read_exact_at(&mut data, offset)?;
+        self.ring.read_exact_at(&mut data, offset)?;
         self.read_symbol_count += 1;
         let symbol = FileSymbol {
             file_id: self.file_id,
@@ -188,7 +229,7 @@ impl Spool {
         let first_symbol_id = self.get_first_symbol_id(batch_index);
         let count = self.get_batch_symbol_count() as u32;
         let symbols = encode_symbols(descriptor, &block, first_symbol_id, count);
-        self.file
+        self.ring
             .write_all_at(&symbols, self.get_ring_offset(batch_index, block_index))?;
         self.encoded_block_count += 1;
         Ok(())
@@ -209,7 +250,7 @@ impl Spool {
         let first_repair_id = u32::from(MAX_BLOCK_SYMBOL_COUNT);
         let symbol_count = self.get_batch_symbol_count();
         let cycle_length = u64::from(SYMBOL_ID_COUNT - first_repair_id) / symbol_count;
-        let cycle_index = (u64::from(self.descriptor.transfer_nonce) + batch_index) % cycle_length;
+        let cycle_index = (u64::from(self.first_batch) + batch_index) % cycle_length;
         first_repair_id + (cycle_index * symbol_count) as u32
     }
 
@@ -217,6 +258,6 @@ impl Spool {
         let descriptor = &self.descriptor;
         let entry_index = batch_index % 2 * descriptor.get_block_count() + block_index;
         let entry_bytes = self.get_batch_symbol_count() * u64::from(descriptor.symbol_bytes);
-        descriptor.size_bytes + entry_index * entry_bytes
+        entry_index * entry_bytes
     }
 }

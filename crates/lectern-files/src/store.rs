@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::{CopySearch, FilesDirectory, ReceivedFile};
 use crate::disk::{check_free_space, format_size};
 use crate::partial::{Decoding, PartialFile};
+use crate::symbol_file::is_tail_path;
 
 /// The default limit on the total size of the received and the incomplete files.
 pub const DEFAULT_QUOTA_BYTES: u64 = 20 << 30;
@@ -554,7 +555,7 @@ impl FileStore {
         for directory_entry in directory.read_dir()? {
             let path = directory_entry?.path();
             let mut partials = self.entries.values().flat_map(|entry| &entry.partial);
-            if partials.any(|partial| partial.has_path(&path)) {
+            if is_tail_path(&path) || partials.any(|partial| partial.has_path(&path)) {
                 continue;
             }
             match PartialFile::load(&path) {

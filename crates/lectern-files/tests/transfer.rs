@@ -815,3 +815,32 @@ fn file_that_just_fits_beside_the_reserve_of_its_disk_is_stored() {
         receiver.assert_content("a.bin", &content);
     });
 }
+
+/// The symbols are not a valid code, which shows only when a block is decoded.
+#[test]
+fn symbols_of_the_largest_file_of_fat32_fit_in_such_files() {
+    const MAX_FAT32_BYTES: u64 = u32::MAX as u64;
+    let mut descriptor = create_spool("a", &[], 1).get_descriptor().clone();
+    (descriptor.size_bytes, descriptor.block_symbol_count) = (MAX_FAT32_BYTES, 8192);
+    let symbols = (0..descriptor.get_block_count() as u16).map(|block_index| {
+        FileBody::Symbol(lectern_wire::file::FileSymbol {
+            file_id: descriptor.get_id(),
+            block_index,
+            symbol_id: 9000,
+            data: &[1; SYMBOL_BYTES],
+        })
+    });
+    let bodies = std::iter::once(FileBody::Descriptor(descriptor.clone())).chain(symbols);
+    let mut receiver = Receiver::new(u64::MAX);
+    let view = receiver.deliver_packets(bodies.map(|body| body.to_bytes()).collect());
+    assert_eq!(
+        view.incoming[0].received_bytes,
+        MAX_FAT32_BYTES / 8192,
+        "{view:?}"
+    );
+    for entry in receiver.get_path(".lectern/partial").read_dir().unwrap() {
+        assert!(entry.unwrap().metadata().unwrap().len() <= MAX_FAT32_BYTES);
+    }
+    let view = receiver.restart().deliver_packets(Vec::new());
+    assert_eq!(view.incoming[0].received_bytes, MAX_FAT32_BYTES / 8192);
+}

@@ -13,6 +13,6 @@ mod station;
 mod uplink;
 
 pub use config::StationConfig;
-pub use files::{FileProgress, TransferId};
+pub use files::{FileProgress, TransferCheckpoint, TransferId};
 pub use lectern_media::{FrameError, MediaConfig, get_media_rates};
 pub use station::{Checkpoint, CheckpointStore, PageFrame, Station};

@@ -65,7 +65,7 @@ impl Daemon {
         daemon.mount_watcher =
             start_watching(&daemon.shared, options).context("cannot watch the mounted disks")?;
         if daemon.shared.info.can_transmit {
-            daemon.get_handle().restore_transfers();
+            daemon.shared.restore_transfers();
         }
         Ok(daemon)
     }
@@ -149,7 +149,7 @@ impl Daemon {
                 .release_floor_unattended()
                 .expect("a release is never refused");
         });
-        self.get_handle().cancel_files();
+        self.get_handle().suspend_transfers();
         let deadline = Instant::now() + RELEASE_TIMEOUT;
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);

@@ -66,6 +66,7 @@ impl Shared {
             state_directory.set_completion_handler(move || {
                 if let Some(shared) = shared.upgrade() {
                     shared.access_driver(|_| ());
+                    shared.resume_transfers();
                 }
             });
             Self {

@@ -179,6 +179,72 @@ fn older_deck_that_went_on_air_before_the_mount_does_not_replace_that_of_the_dis
     assert_eq!(DeckStation::start(&mut network, 0, "").get_deck().page, 2);
 }
 
+/// Returns the number of uploads in the state directory `name`.
+fn count_uploads(network: &TestNetwork, name: &str) -> usize {
+    let entries = network.get_path(name).read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.join("position.json").exists() && path.join("files").exists())
+        .count()
+}
+
+#[test]
+fn late_mount_deletes_no_upload_that_the_user_has_not_replaced() {
+    for is_hidden_deck_turned in [true, false] {
+        let mut network = TestNetwork::start(Profile::Clear, 1);
+        let station = DeckStation::start(&mut network, 0, "");
+        assert_eq!(station.upload_deck(&create_blank_deck(5)).0, 200);
+        station.kill_at_page(&network, 1);
+        fs::rename(network.get_path("state"), network.get_path("hidden")).unwrap();
+        save_deck(&mut network);
+        fs::rename(network.get_path("state"), network.get_path("disk")).unwrap();
+        select_state_disk(&network, "hidden");
+        let mut station = DeckStation::start(&mut network, 0, "");
+        if is_hidden_deck_turned {
+            station.acquire_floor();
+            station.wait_for_page(1);
+            select_state_disk(&network, "disk");
+            station.turn_page(4);
+            station.kill_at_page(&network, 4);
+            station = DeckStation::start(&mut network, 0, "");
+            assert_eq!(station.get_deck().page, 4);
+        } else {
+            select_state_disk(&network, "disk");
+            wait_for_page_count(&station, 3);
+        }
+        assert!(
+            station
+                .station
+                .process
+                .terminate(TIMEOUT)
+                .unwrap()
+                .success()
+        );
+        let expected = 1 + usize::from(is_hidden_deck_turned);
+        assert_eq!(count_uploads(&network, "disk"), expected);
+        assert_eq!(count_uploads(&network, "hidden"), 1);
+    }
+}
+
+#[test]
+fn replaced_upload_whose_removal_a_crash_interrupted_is_removed() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let path = save_deck(&mut network);
+    run_to_success(network.create_command("cp -a").arg(&path).arg("copy"));
+    let station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.upload_deck(&create_blank_deck(5)).0, 200);
+    wait_until("the old deck is removed", TIMEOUT, || {
+        (!path.exists()).then_some(())
+    });
+    station.kill_at_page(&network, 1);
+    fs::rename(network.get_path("copy"), &path).unwrap();
+    let station = DeckStation::start(&mut network, 0, "");
+    assert_eq!(station.get_deck().page_count, 5);
+    wait_until("the old deck is removed", TIMEOUT, || {
+        (!path.exists()).then_some(())
+    });
+}
+
 #[test]
 fn deck_follows_a_late_disk_and_its_detachment() {
     if rerun_in_mount_namespace() {

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station};
+use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::download::download_file;
 use crate::error::ApiError;
 use crate::upload::{UploadPermit, discard_body, is_form, write_body};
@@ -99,6 +99,6 @@ async fn cancel_file(
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
 ) -> CommandResult {
-    station.cancel_file(&id)?;
+    run_blocking(move || station.cancel_file(&id)).await?;
     Ok(Json(json!({})))
 }

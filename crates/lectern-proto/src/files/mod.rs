@@ -5,5 +5,5 @@ mod repeat_clock;
 mod slot_request;
 
 pub(crate) use outbox::Outbox;
-pub use outbox::{FileProgress, TransferId};
+pub use outbox::{FileProgress, TransferCheckpoint, TransferId};
 pub(crate) use slot_request::{Backlog, SlotRequest};

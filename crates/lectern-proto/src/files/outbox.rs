@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::file::{FileBody, FileId};
+use serde::{Deserialize, Serialize};
 
 use super::repeat_clock::RepeatClock;
 
@@ -49,6 +50,19 @@ pub struct FileProgress {
     pub is_on_air: bool,
     /// The number of packets that the driver should add.
     pub missing_packet_count: usize,
+    /// What a later process needs to continue from here.
+    pub checkpoint: TransferCheckpoint,
+}
+
+/// The progress of a transfer, which outlasts a restart. The state directory stores its fields by name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferCheckpoint {
+    sent_bytes: u64,
+    pass_duration: Duration,
+    repeat_duration: Duration,
+    remaining_repeat: Option<Duration>,
+    file_id: Option<u64>,
+    echoed_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -139,6 +153,19 @@ impl Outbox {
     }
 
     pub fn add_transfer(&mut self, id: TransferId, size_bytes: u64, repeat: Option<Duration>) {
+        let checkpoint = TransferCheckpoint {
+            remaining_repeat: repeat,
+            ..TransferCheckpoint::default()
+        };
+        self.resume_transfer(id, size_bytes, checkpoint);
+    }
+
+    pub fn resume_transfer(
+        &mut self,
+        id: TransferId,
+        size_bytes: u64,
+        checkpoint: TransferCheckpoint,
+    ) {
         if self.is_empty() {
             self.remaining_overtime = MAX_OVERTIME;
             self.repeat_clock = RepeatClock::default();
@@ -146,16 +173,18 @@ impl Outbox {
         let transfer = Transfer {
             id,
             size_bytes,
-            sent_bytes: 0,
-            pass_duration: Duration::ZERO,
-            repeat_duration: Duration::ZERO,
-            remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
+            sent_bytes: checkpoint.sent_bytes,
+            pass_duration: checkpoint.pass_duration,
+            repeat_duration: checkpoint.repeat_duration,
+            remaining_repeat: (checkpoint.remaining_repeat).map(|it| it.max(MIN_REPEAT_DURATION)),
             packet_time: None,
-            file_id: None,
-            echoed_bytes: 0,
+            file_id: checkpoint.file_id.map(FileId),
+            echoed_bytes: checkpoint.echoed_bytes,
             bodies: VecDeque::new(),
         };
-        self.repeat_clock.weighted_bytes += transfer.get_pass_bytes();
+        let pass_bytes = transfer.get_pass_bytes();
+        let repeated_bytes = transfer.sent_bytes.saturating_sub(pass_bytes);
+        self.repeat_clock.weighted_bytes += pass_bytes.saturating_sub(repeated_bytes);
         self.transfers.push_back(transfer);
     }
 
@@ -260,6 +289,14 @@ impl Outbox {
             is_repeating: transfer.is_repeating(),
             is_on_air: (transfer.packet_time).is_some_and(|time| now - time <= MAX_PACKET_INTERVAL),
             missing_packet_count: queue_length.saturating_sub(transfer.bodies.len()),
+            checkpoint: TransferCheckpoint {
+                sent_bytes: transfer.sent_bytes,
+                pass_duration: transfer.pass_duration,
+                repeat_duration: transfer.repeat_duration,
+                remaining_repeat: transfer.remaining_repeat,
+                file_id: transfer.file_id.map(|id| id.0),
+                echoed_bytes: transfer.echoed_bytes,
+            },
         })
     }
 

@@ -11,7 +11,7 @@ use lectern_wire::{ParseError, SMALL_BODY_BYTES};
 use rand::Rng;
 
 use super::Station;
-use crate::files::{Backlog, FileProgress, Outbox, SlotRequest, TransferId};
+use crate::files::{Backlog, FileProgress, Outbox, SlotRequest, TransferCheckpoint, TransferId};
 
 /// The received bodies that wait for the disk, about 9 s of one slot. Later ones are lost.
 const MAX_RECEIVED_PACKET_COUNT: usize = 4096;
@@ -44,6 +44,21 @@ impl Station {
         }
         self.propagate_changes(now);
         id
+    }
+
+    /// Continues the transfer `id` of an earlier process from its `checkpoint`.
+    pub fn resume_file(
+        &mut self,
+        now: LocalTime,
+        id: TransferId,
+        size_bytes: u64,
+        checkpoint: TransferCheckpoint,
+    ) {
+        self.create_file_sender();
+        if let Some(sender) = &mut self.file_sender {
+            sender.outbox.resume_transfer(id, size_bytes, checkpoint);
+        }
+        self.propagate_changes(now);
     }
 
     /// Lets the station hold a slot while its user is not speaking.

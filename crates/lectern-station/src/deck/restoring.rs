@@ -7,7 +7,7 @@ use std::{fs, io, thread};
 use anyhow::Result;
 use lectern_types::MediaKind;
 
-use super::open_deck::OpenDeck;
+use super::open_deck::{DeckOrigin, OpenDeck};
 use super::service::Selection;
 use super::store::{DeckDirectory, SavedPosition, find_saved_deck};
 use crate::disk::{StateDirectory, get_file_id, spawn_disk_thread};
@@ -87,6 +87,7 @@ impl Shared {
     ) -> Result<()> {
         let directory = Arc::new(directory);
         let (mut upload, mut result) = (None, Ok(()));
+        let mut _displaced_directory = None;
         if position.is_uploaded {
             let spec =
                 self.create_upload_spec(directory.clone(), position.path.clone(), position.name);
@@ -115,6 +116,10 @@ impl Shared {
                 leave_unrestored();
             } else if upload.is_some() {
                 driver.inputs.covered_page = position.covered_page.clone();
+                // No user has replaced the open upload, which is from another disk, so it is not discarded.
+                _displaced_directory = (driver.inputs.deck.as_mut())
+                    .filter(|deck| deck.spec.origin == DeckOrigin::Upload)
+                    .and_then(|deck| deck.spec.directory.take());
                 upload = driver.replace_deck(upload.take());
             } else if let Some(deck) = &mut driver.inputs.deck
                 && deck.spec.path == position.path

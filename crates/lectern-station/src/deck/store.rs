@@ -2,6 +2,7 @@
 //!
 //! Each deck has a private subdirectory of the state directory, which its station keeps locked.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,10 @@ const POSITION_FILE_NAME: &str = "position.json";
 const UPLOAD_DIRECTORY_NAME: &str = "files";
 /// Marks a directory as Lectern's, so that no other is ever removed.
 const MARKER_FILE_NAME: &str = "lectern.lock";
+const MAX_DISCARDED_ID_COUNT: usize = 16;
+
+/// The decks that this process has discarded, newest first. An ID is random, so stations can share the list.
+static DISCARDED_IDS: Mutex<VecDeque<String>> = Mutex::new(VecDeque::new());
 
 /// The content of [`POSITION_FILE_NAME`].
 #[derive(Serialize, Deserialize)]
@@ -35,6 +40,9 @@ struct PositionFile<P> {
     position: P,
     /// The kernel's boot ID, and its `CLOCK_BOOTTIME` in microseconds at the write.
     boot_time: Option<(u32, i64)>,
+    /// The IDs of the decks that had been closed or replaced, whose removal a crash may have interrupted.
+    #[serde(default)]
+    discarded_ids: Vec<String>,
 }
 
 /// A deck and its page.
@@ -61,8 +69,11 @@ pub(super) struct PdfSnapshot {
     pub write_time: SystemTime,
 }
 
-/// Returns this station's newest saved deck that no running station uses, and discards those that
-/// it has replaced. It skips a copy of `open_directory`, and waits for the disk.
+/// Returns this station's newest saved deck that no running station uses. It skips a copy of
+/// `open_directory`, and waits for the disk.
+///
+/// Of the older decks, it discards those without an upload and those that a position names as
+/// discarded. Age alone does not show that the user replaced an upload, which may be another disk's.
 pub(super) fn find_saved_deck(
     state: &StateDirectory,
     open_directory: Option<&DeckDirectory>,
@@ -72,12 +83,14 @@ pub(super) fn find_saved_deck(
         position.station == state.get_station_id()
             || (position.aliases.iter()).any(|alias| aliases.contains(alias))
     };
-    let mut decks = list_recent_directories(state)
+    let mut discarded_ids = Vec::new();
+    let decks = list_recent_directories(state)
         .into_iter()
         .filter(|path| open_directory.is_none_or(|open| open.storage.path != *path))
         .filter_map(|path| {
-            let position = read_position_file(&path).map(|file| file.position);
-            let mut position = position.filter(is_own)?;
+            let file = read_position_file(&path).filter(|file| is_own(&file.position))?;
+            let mut position = file.position;
+            discarded_ids.extend(file.discarded_ids);
             let lock = lock_directory(&path).ok()??;
             if position.is_uploaded {
                 // The state directory may have moved since the position was saved.
@@ -92,8 +105,16 @@ pub(super) fn find_saved_deck(
             directory.restored_position = Some((write_time, position.page_index));
             Some((directory, position))
         });
-    let newest_deck = decks.next();
-    decks.for_each(|(directory, _)| directory.discard());
+    let mut newest_deck = None;
+    for (directory, position) in Vec::from_iter(decks) {
+        if discarded_ids.contains(&directory.get_id())
+            || newest_deck.is_some() && !position.is_uploaded
+        {
+            directory.discard();
+        } else if newest_deck.is_none() {
+            newest_deck = Some((directory, position));
+        }
+    }
     newest_deck
 }
 
@@ -214,13 +235,18 @@ impl DeckDirectory {
         let restored = (self.restored_position).filter(|&(_, index)| index == position.page_index);
         let was_turned = (self.is_turned).fetch_or(restored.is_none(), Ordering::Relaxed);
         let turn_time = restored.filter(|_| !was_turned).map(|(time, _)| time);
-        (self.writer)
-            .submit_write(move || storage.write_position(&position, snapshot.as_ref(), turn_time));
+        let discarded_ids = Vec::from(lock_mutex(&DISCARDED_IDS).clone());
+        self.writer.submit_write(move || {
+            storage.write_position(&position, snapshot.as_ref(), turn_time, &discarded_ids)
+        });
     }
 
     /// Makes a restart ignore the directory, and has it removed when its last user drops it.
     pub fn discard(&self) {
         self.is_kept.store(false, Ordering::Relaxed);
+        let mut discarded_ids = lock_mutex(&DISCARDED_IDS);
+        discarded_ids.push_front(self.get_id());
+        discarded_ids.truncate(MAX_DISCARDED_ID_COUNT);
         let storage = self.storage.clone();
         self.writer.submit_write(move || storage.remove_position());
     }
@@ -300,7 +326,8 @@ impl Storage {
         create_private_directory(&self.path.join(UPLOAD_DIRECTORY_NAME))?;
         let mut copy = NamedTempFile::new_in(&self.path)?;
         io::copy(&mut source, &mut copy)?;
-        copy.as_file().set_modified(write_time)?;
+        // A FAT disk that is mounted for another user refuses to set a time.
+        _ = copy.as_file().set_modified(write_time);
         copy.persist(path)?;
         Ok(())
     }
@@ -313,6 +340,7 @@ impl Storage {
         position: &SavedPosition,
         snapshot: Option<&PdfSnapshot>,
         turn_time: Option<i64>,
+        discarded_ids: &[String],
     ) -> io::Result<()> {
         if position.is_uploaded {
             self.copy_missing_upload(&position.path, snapshot)?;
@@ -331,6 +359,7 @@ impl Storage {
         let file = PositionFile {
             position,
             boot_time: BOOT_ID.map(|boot_id| (boot_id, turn_time.unwrap_or(now))),
+            discarded_ids: discarded_ids.into(),
         };
         write_atomically(&path, &serde_json::to_vec(&file)?)?;
         if let Some(time) = turn_time {

@@ -1,12 +1,13 @@
 //! Receives the files of a deck into the state directory.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lectern_codec::SlideFiles;
 use lectern_deck::{DeckError, MAX_DECK_BYTES, MAX_PAGE_COUNT};
+use lectern_files::{create_with_free_name, make_name_portable};
 
 use super::store::DeckDirectory;
 use crate::StationError;
@@ -20,6 +21,8 @@ const MAX_NAME_BYTES: usize = 255;
 pub struct DeckUpload {
     directory: DeckDirectory,
     names: Vec<String>,
+    /// The name of each file on the disk, which every file system accepts and tells from the others.
+    stored_names: Vec<String>,
     monitor: DiskMonitor,
     byte_count: u64,
 }
@@ -29,6 +32,7 @@ impl DeckUpload {
         Self {
             directory,
             names: Vec::new(),
+            stored_names: Vec::new(),
             monitor,
             byte_count: 0,
         }
@@ -37,7 +41,22 @@ impl DeckUpload {
     /// Starts the next file. Its `name` orders an image among the others.
     pub fn start_file(&mut self, name: &str) -> Result<(), StationError> {
         self.add_name(name).map_err(StationError::from_cause)?;
-        self.write_data(&[])
+        let name = make_name_portable(self.names.last().expect("the name has been added"));
+        let create_file = |name: &str| {
+            let lowercase_name = name.to_lowercase();
+            match (self.stored_names.iter()).any(|other| other.to_lowercase() == lowercase_name) {
+                true => Err(io::ErrorKind::AlreadyExists.into()),
+                false => File::create_new(self.directory.get_upload_path().join(name)).map(drop),
+            }
+        };
+        let stored_name = self.access_disk(|| create_with_free_name(&name, create_file))?;
+        self.stored_names.push(stored_name);
+        Ok(())
+    }
+
+    fn access_disk<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> Result<T, StationError> {
+        (self.monitor.run_operation(operation))
+            .map_err(|error| StationError::Unavailable(self.monitor.describe_fault(error)))
     }
 
     fn add_name(&mut self, name: &str) -> Result<()> {
@@ -64,17 +83,9 @@ impl DeckUpload {
     pub fn write_data(&mut self, data: &[u8]) -> Result<(), StationError> {
         self.byte_count += data.len() as u64;
         Self::check_size(self.byte_count)?;
-        let name = self.names.last().expect("a file has been started");
+        let name = self.stored_names.last().expect("a file has been started");
         let path = self.directory.get_upload_path().join(name);
-        let append_data = || {
-            File::options()
-                .create(true)
-                .append(true)
-                .open(path)?
-                .write_all(data)
-        };
-        (self.monitor.run_operation(append_data))
-            .map_err(|error| StationError::Unavailable(self.monitor.describe_fault(error)))
+        self.access_disk(|| File::options().append(true).open(path)?.write_all(data))
     }
 
     /// Refuses a deck of `byte_count` bytes if that is above the limit.
@@ -98,7 +109,7 @@ impl DeckUpload {
             .find(|name| !is_image(name) && !is_system_file(name));
         let image_count = self.names.iter().filter(is_image).count();
         let (path, name) = match (&self.names[..], other_name) {
-            ([name], Some(_)) => (directory.join(name), name.clone()),
+            ([name], Some(_)) => (directory.join(&self.stored_names[0]), name.clone()),
             (_, Some(name)) => bail!("{name:?} is not an image; open one PDF file, or only images"),
             _ if image_count == 0 => bail!("the request has no PDF file and no image"),
             ([name], None) => (directory, name.clone()),

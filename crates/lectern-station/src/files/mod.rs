@@ -1,8 +1,10 @@
 //! Sends and stores files. Each direction has a thread that moves packet bodies between the protocol
 //! and the disk, and that exists only once it is needed.
 
+mod copies;
 mod outgoing;
 mod receiving;
+mod resuming;
 mod sending;
 mod service;
 mod upload;

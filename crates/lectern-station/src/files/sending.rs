@@ -1,48 +1,49 @@
 //! The thread that keeps the protocol supplied with the packets of a station's own files.
 
+use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lectern_files::Spool;
 use lectern_proto::TransferId;
 
-use super::outgoing::{OutgoingFile, OutgoingState};
+use super::copies::StoredCopy;
+use super::outgoing::{Outgoing, OutgoingFile, OutgoingState, Resumption, StoredTransfer};
 use crate::shared::Shared;
 use crate::{StationError, StationHandle, lock_mutex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The oldest finished or failed files leave the list beyond this length.
-const MAX_LISTED_FILE_COUNT: usize = 64;
+/// The period of storing the progress. A crash adds at most this much to a transfer.
+const STORE_INTERVAL: Duration = Duration::from_secs(10);
 const UNCONFIRMED_ERROR: &str = "too little of it came back from the satellite to confirm that it was broadcast; \
      send it again with a longer repeat time, and stations continue from what they have";
+
+/// A file that the protocol is sending.
+pub(super) struct ActiveTransfer {
+    pub id: TransferId,
+    pub spool: Spool,
+    pub copy: StoredCopy,
+    /// A resumed transfer keeps small symbols, because the progress counts those.
+    pub max_symbol_bytes: usize,
+}
 
 impl StationHandle {
     pub(super) fn add_spool(
         &self,
         spool: Spool,
+        copy: StoredCopy,
         repeat: Option<Duration>,
     ) -> Result<OutgoingFile, StationError> {
         let mut outgoing = lock_mutex(&self.0.files.outgoing);
         outgoing.check_capacity()?;
-        if outgoing.new_spools.is_none() {
-            let shared = self.0.clone();
-            thread::Builder::new()
-                .name("file-sender".into())
-                .spawn(move || encode_files(&shared))
-                .map_err(|error| {
-                    StationError::Unavailable(format!("cannot start a thread: {error}"))
-                })?;
-        }
-        let new_spools = outgoing.new_spools.get_or_insert_default();
+        start_sender(&self.0, &mut outgoing)?;
         let descriptor = spool.get_descriptor();
         let (id, progress) = self.0.access_driver(|driver| {
-            if driver.is_stopping {
-                return Err(StationError::Stopping);
-            }
+            driver.check_can_transmit()?;
             let now = driver.clock.read_time();
             driver.reseed_station();
             let id = driver.station.add_file(now, descriptor.size_bytes, repeat);
-            Ok((id, driver.station.get_file_progress(now, id)))
+            Ok::<_, StationError>((id, driver.station.get_file_progress(now, id)))
         })?;
         tracing::info!("sending the file {:?}", descriptor.name);
         let mut file = OutgoingFile {
@@ -55,117 +56,175 @@ impl StationHandle {
             error: None,
         };
         file.apply_progress(progress);
-        new_spools.push((id, spool));
-        if outgoing.files.len() >= MAX_LISTED_FILE_COUNT
-            && let Some(index) = outgoing
-                .files
-                .iter()
-                .position(|(_, file)| !file.is_active())
-        {
-            outgoing.files.remove(index);
-        }
-        outgoing.add_file(id, file.clone());
+        let resumption = progress.map(|progress| Resumption {
+            copy_name: copy.name.clone(),
+            hash: descriptor.hash,
+            transfer_nonce: descriptor.transfer_nonce,
+            symbol_bytes: descriptor.symbol_bytes.into(),
+            checkpoint: progress.checkpoint,
+        });
+        (outgoing.new_transfers.get_or_insert_default()).push(ActiveTransfer {
+            id,
+            spool,
+            copy,
+            max_symbol_bytes: usize::MAX,
+        });
+        let transfer = StoredTransfer {
+            file: file.clone(),
+            resumption,
+        };
+        outgoing.add_transfer(id, transfer);
         drop(outgoing);
-        while lock_mutex(&self.0.files.outgoing).is_write_pending() {
-            thread::sleep(POLL_INTERVAL / 10);
-        }
+        self.wait_for_transfer_list();
         Ok(file)
     }
 
-    /// Stops sending the file with this [`OutgoingFile::id`], and removes it from the list.
+    /// Stops sending the file with this [`OutgoingFile::id`], and removes it from the list. It waits
+    /// for the disk, so that a restart does not resume the file.
     pub fn cancel_file(&self, id: &str) -> Result<(), StationError> {
         let mut outgoing = lock_mutex(&self.0.files.outgoing);
-        let index = outgoing.files.iter().position(|(_, file)| file.id == id);
+        if outgoing.is_stopped {
+            return Err(StationError::Stopping);
+        }
+        let index = (outgoing.transfers.iter()).position(|(_, it)| it.file.id == id);
         let index = index.ok_or(StationError::NotFound(
             "no outgoing file has this ID".into(),
         ))?;
-        remove_transfer(&self.0, outgoing.files.remove(index).0);
+        remove_transfer(&self.0, outgoing.transfers.remove(index).0);
         outgoing.exchange_state();
+        drop(outgoing);
+        self.wait_for_transfer_list();
         Ok(())
     }
 
-    /// Lists the transfers that the previous process left unfinished as failed.
-    pub(crate) fn restore_transfers(&self) {
-        let state_file = self.0.state_directory.open_file("transfers");
-        let mut outgoing = lock_mutex(&self.0.files.outgoing);
-        outgoing.state_file = Some(state_file);
-        outgoing.exchange_state();
+    fn wait_for_transfer_list(&self) {
+        while lock_mutex(&self.0.files.outgoing).is_write_pending() {
+            thread::sleep(POLL_INTERVAL / 10);
+        }
     }
 
-    /// Stops sending every file. The next process reports them.
-    pub(crate) fn cancel_files(&self) {
+    /// Stops sending every file. The next process continues them.
+    pub(crate) fn suspend_transfers(&self) {
         let mut outgoing = lock_mutex(&self.0.files.outgoing);
-        outgoing.state_file = None;
-        for (id, _) in outgoing.files.drain(..) {
+        outgoing.exchange_state();
+        if outgoing.new_transfers.is_some() {
+            outgoing.store_transfers();
+        }
+        (outgoing.state_file, outgoing.is_stopped) = (None, true);
+        for &(id, _) in &outgoing.transfers {
             remove_transfer(&self.0, id);
         }
     }
+}
+
+/// Starts the thread unless it runs.
+pub(super) fn start_sender(
+    shared: &Arc<Shared>,
+    outgoing: &mut Outgoing,
+) -> Result<(), StationError> {
+    if outgoing.new_transfers.is_none() {
+        let shared = shared.clone();
+        thread::Builder::new()
+            .name("file-sender".into())
+            .spawn(move || encode_files(&shared))
+            .map_err(|error| {
+                StationError::Unavailable(format!("cannot start a thread: {error}"))
+            })?;
+        outgoing.new_transfers = Some(Vec::new());
+    }
+    Ok(())
 }
 
 fn remove_transfer(shared: &Shared, id: TransferId) {
     shared.access_driver(|driver| driver.station.remove_file(driver.clock.read_time(), id));
 }
 
-fn fail_transfer(shared: &Shared, id: TransferId, spool: &Spool, message: String) {
-    let name = &spool.get_descriptor().name;
-    tracing::warn!("cannot send the file {name:?}: {message}");
+pub(super) fn fail_transfer(shared: &Shared, id: TransferId, message: String) {
     remove_transfer(shared, id);
-    lock_mutex(&shared.files.outgoing).update_file(id, |file| {
-        file.state = OutgoingState::Failed;
-        file.error = Some(message);
+    lock_mutex(&shared.files.outgoing).update_transfer(id, |transfer| {
+        tracing::warn!("cannot send the file {:?}: {message}", transfer.file.name);
+        transfer.file.state = OutgoingState::Failed;
+        (transfer.file.error, transfer.resumption) = (Some(message), None);
     });
 }
 
 /// Runs until no file is left.
 fn encode_files(shared: &Shared) {
-    let mut spools = Vec::new();
+    let (mut transfers, mut store_time) = (Vec::new(), Instant::now());
     loop {
         {
             let mut outgoing = lock_mutex(&shared.files.outgoing);
-            spools.append(outgoing.new_spools.get_or_insert_default());
-            if spools.is_empty() {
-                outgoing.new_spools = None;
+            transfers.append(outgoing.new_transfers.get_or_insert_default());
+            if transfers.is_empty() {
+                outgoing.new_transfers = None;
                 return;
             }
+            if store_time.elapsed() >= STORE_INTERVAL {
+                store_time = Instant::now();
+                outgoing.store_transfers();
+            }
         }
-        spools.retain_mut(|(id, spool)| supply_packets(shared, *id, spool));
+        for mut transfer in std::mem::take(&mut transfers) {
+            match supply_packets(shared, &mut transfer) {
+                Ok(true) => transfers.push(transfer),
+                result => end_transfer(shared, transfer, result.err()),
+            }
+        }
         thread::sleep(POLL_INTERVAL);
     }
 }
 
-/// Returns whether the file is still being sent.
-fn supply_packets(shared: &Shared, id: TransferId, spool: &mut Spool) -> bool {
-    let (progress, is_unconfirmed, symbol_bytes) = {
+/// Removes the copy, unless the process is exiting, and then lists the transfer as ended.
+fn end_transfer(shared: &Shared, mut transfer: ActiveTransfer, error: Option<String>) {
+    let id = transfer.id;
+    transfer.copy.is_kept = lock_mutex(&shared.files.outgoing).is_stopped;
+    (shared.state_directory.get_monitor()).run_operation(|| drop(transfer));
+    match error {
+        Some(message) => fail_transfer(shared, id, message),
+        None => lock_mutex(&shared.files.outgoing).update_transfer(id, |transfer| {
+            transfer.file.apply_progress(None);
+            transfer.resumption = None;
+        }),
+    }
+}
+
+/// Returns whether the file is still being sent, or why it has failed.
+fn supply_packets(shared: &Shared, transfer: &mut ActiveTransfer) -> Result<bool, String> {
+    let ActiveTransfer {
+        id, ref mut spool, ..
+    } = *transfer;
+    let (progress, symbol_bytes) = {
         let driver = shared.lock_driver();
         let station = &driver.station;
+        if station.is_file_unconfirmed(id) {
+            return Err(UNCONFIRMED_ERROR.into());
+        }
         let progress = station.get_file_progress(driver.clock.read_time(), id);
         (
             progress,
-            station.is_file_unconfirmed(id),
-            station.get_file_symbol_bytes(),
+            station
+                .get_file_symbol_bytes()
+                .min(transfer.max_symbol_bytes),
         )
     };
-    if is_unconfirmed {
-        fail_transfer(shared, id, spool, UNCONFIRMED_ERROR.into());
-        return false;
-    }
-    lock_mutex(&shared.files.outgoing).update_file(id, |file| file.apply_progress(progress));
     let Some(progress) = progress else {
-        return false;
+        return Ok(false);
     };
+    lock_mutex(&shared.files.outgoing).update_transfer(id, |transfer| {
+        transfer.file.apply_progress(Some(progress));
+        if let Some(resumption) = &mut transfer.resumption {
+            resumption.symbol_bytes = spool.get_descriptor().symbol_bytes.into();
+            resumption.checkpoint = progress.checkpoint;
+        }
+    });
     let read_packets = || spool.read_packets(progress.missing_packet_count, symbol_bytes);
-    match shared
+    let bodies = (shared
         .state_directory
         .get_monitor()
-        .run_operation(read_packets)
-    {
-        Ok(bodies) if bodies.is_empty() => {}
-        Ok(bodies) => shared.access_driver(|driver| driver.station.add_file_packets(id, bodies)),
-        Err(error) => {
-            let message = format!("cannot encode its copy in the state directory: {error:#}");
-            fail_transfer(shared, id, spool, message);
-            return false;
-        }
+        .run_operation(read_packets))
+    .map_err(|error| format!("cannot encode its copy in the state directory: {error:#}"))?;
+    if !bodies.is_empty() {
+        shared.access_driver(|driver| driver.station.add_file_packets(id, bodies));
     }
-    true
+    Ok(true)
 }

@@ -1,12 +1,12 @@
 //! Copies a file that a user sends into the state directory.
 
-use std::fs;
 use std::io::{self, Read};
 use std::time::Duration;
 
 use lectern_files::SpoolWriter;
 use lectern_wire::file::{MAX_FILE_BYTES, check_file_name};
 
+use super::copies::StoredCopy;
 use super::outgoing::OutgoingFile;
 use crate::disk::{DiskMonitor, spawn_disk_thread};
 use crate::{StationError, StationHandle, draw_random_bytes, lock_mutex};
@@ -16,7 +16,7 @@ const COPY_BUFFER_BYTES: usize = 1 << 18;
 /// A file that a client is sending. Dropping it frees its storage. Its methods wait for the disk.
 pub struct FileUpload {
     /// `None` once the upload has ended.
-    writer: Option<SpoolWriter>,
+    writer: Option<(SpoolWriter, StoredCopy)>,
     monitor: DiskMonitor,
 }
 
@@ -34,13 +34,13 @@ impl FileUpload {
 
     /// Refuses a file whose remaining `byte_count` bytes do not fit the disk.
     pub fn check_space(&self, byte_count: u64) -> Result<(), StationError> {
-        let writer = self.writer.as_ref().expect("the upload has not ended");
+        let (writer, _) = self.writer.as_ref().expect("the upload has not ended");
         access_disk(&self.monitor, || writer.check_space(byte_count))
     }
 
     /// Appends `data` to the file.
     pub fn write_data(&mut self, data: &[u8]) -> Result<(), StationError> {
-        let writer = self.writer.as_mut().expect("the upload has not ended");
+        let (writer, _) = self.writer.as_mut().expect("the upload has not ended");
         Self::check_size(writer.get_size() + data.len() as u64)?;
         access_disk(&self.monitor, || writer.write_data(data))
     }
@@ -74,10 +74,8 @@ impl StationHandle {
         }
         lock_mutex(&self.0.files.outgoing).check_capacity()?;
         let (directory, name) = (self.0.state_directory.clone(), name.to_owned());
-        let writer = self.0.state_directory.start_upload(move || {
-            fs::create_dir_all(directory.get_path()?)?;
-            SpoolWriter::create(directory.get_path()?, &name)
-        })?;
+        let writer =
+            (self.0.state_directory).start_upload(move || StoredCopy::create(&directory, &name))?;
         Ok(FileUpload {
             writer: Some(writer),
             monitor: self.0.state_directory.get_monitor().clone(),
@@ -91,11 +89,13 @@ impl StationHandle {
         repeat: Option<Duration>,
     ) -> Result<OutgoingFile, StationError> {
         let symbol_bytes = self.0.lock_driver().station.get_file_symbol_bytes();
-        let writer = upload.writer.take().expect("the upload has not ended");
+        let (writer, copy) = upload.writer.take().expect("the upload has not ended");
         let spool = access_disk(&upload.monitor, || {
+            writer.sync_content()?;
+            copy.sync_entry()?;
             writer.finish(symbol_bytes, u32::from_be_bytes(draw_random_bytes()?))
         })?;
-        self.add_spool(spool, repeat)
+        self.add_spool(spool, copy, repeat)
     }
 
     /// Sends a copy of `content` as `name`. See [`Self::send_file_upload`].

@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use lectern_files::{
-    MARKER_DIRECTORY, check_free_space, copy_transfer_records, get_descriptor_path, iter_names,
-    was_removed_from,
+    MARKER_DIRECTORY, check_free_space, copy_transfer_records, create_with_free_name,
+    get_descriptor_path, rename_without_replacing, was_removed_from,
 };
 use lectern_record::{LOG_DIRECTORY_NAME, is_unfinished};
 use nix::sys::statvfs::fstatvfs;
@@ -170,20 +170,27 @@ fn copy_file(
     quota_bytes: Option<u64>,
     progress: &MoveProgress,
 ) -> Result<String> {
-    for new_name in iter_names(name) {
-        let path = directory.join(&new_name);
-        if path.symlink_metadata().is_err() {
-            check_capacity(directory, source.metadata()?.len(), quota_bytes)?;
-            copy_to_temporary_file(source, directory, progress)?
-                .persist_noclobber(path)
-                .map_err(io::Error::from)?;
-            File::open(directory)?.sync_all()?;
-            return Ok(new_name);
-        } else if has_same_content(source, &path, progress)? {
-            return Ok(new_name);
+    let mut copy = None;
+    let new_name = create_with_free_name(name, |new_name| {
+        let path = directory.join(new_name);
+        if path.symlink_metadata().is_ok() {
+            return match has_same_content(source, &path, progress).map_err(io::Error::other)? {
+                true => Ok(()),
+                false => Err(io::ErrorKind::AlreadyExists.into()),
+            };
         }
-    }
-    unreachable!("the names never end")
+        let copy = match &mut copy {
+            Some(copy) => copy,
+            None => {
+                let result = check_capacity(directory, source.metadata()?.len(), quota_bytes)
+                    .and_then(|()| Ok(copy_to_temporary_file(source, directory, progress)?));
+                copy.insert(result.map_err(io::Error::other)?.into_temp_path())
+            }
+        };
+        rename_without_replacing(copy, &path)?;
+        File::open(directory)?.sync_all()
+    });
+    Ok(new_name?)
 }
 
 /// Fails unless `size_bytes` fit the disk of `directory`, and `quota_bytes` beside its received files.
