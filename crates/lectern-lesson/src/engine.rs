@@ -19,7 +19,7 @@ use crate::logs::Logs;
 use crate::scrubber::Scrubber;
 use crate::sender::Sender;
 use crate::turn::contains_range;
-use crate::verifier::verify_live_part;
+use crate::verifier::verify_live_parts;
 use crate::{HeldChange, HeldSource, LessonStorage, RepairScope, TurnState};
 
 /// The parameters of a [`LessonEngine`].
@@ -31,8 +31,8 @@ pub struct EngineSettings {
     pub unix_ms_at_origin: i64,
     /// The last layer that this station stores. With [`Layer::Base`] it keeps only sound and slides.
     pub last_layer: Layer,
-    /// The rows in an equation for each doubling of their age, at least 1. `journal/lesson-code.md`
-    /// compares values.
+    /// The rows in an equation for each doubling of their age. A slow sender takes up to four times as
+    /// many. `journal/lesson-code.md` compares values.
     pub density: u16,
     /// Whether this station replays the last day in a free slot.
     pub is_repairer: bool,
@@ -46,7 +46,7 @@ impl EngineSettings {
             unix_ms_at_origin,
             last_layer: Layer::Camera,
             is_repairer: false,
-            density: 8,
+            density: 4,
         }
     }
 
@@ -183,14 +183,19 @@ impl<S: LessonStorage> LessonEngine<S> {
             ChunkOrigin::Captured => HeldSource::Captured,
             ChunkOrigin::Received { .. } => HeldSource::Live,
         };
+        let overlaps_held = (self.logs.get_log(log)).is_some_and(|log| log.held.overlaps(&range));
         if !self.logs.write(log, range.start, &chunk.bytes) {
             return;
+        }
+        if overlaps_held {
+            // The stored bytes are then not all the chunk's, so they are read back.
+            return verify_live_parts(&mut self.logs, log, range, source);
         }
         let mut offset = range.start;
         while offset < range.end {
             let bytes = chunk.bytes.slice((offset - range.start) as usize..);
             let Ok(length) = Record::verify(log, offset, &bytes) else {
-                return verify_live_part(&mut self.logs, log, offset..range.end, source);
+                return verify_live_parts(&mut self.logs, log, offset..range.end, source);
             };
             self.logs
                 .hold_record(log, offset, &bytes.slice(..length), source);
@@ -200,6 +205,7 @@ impl<S: LessonStorage> LessonEngine<S> {
 
     /// Handles the `body` of another station's repair packet.
     pub fn handle_packet(&mut self, now: LocalTime, body: &Bytes) {
+        self.decoder.verifier.review_fragments(now, &mut self.logs);
         let unix_ms = self.settings.get_unix_ms(now);
         match RepairBody::parse(body) {
             Ok(RepairBody::Equation(equation)) => {
@@ -248,6 +254,7 @@ impl<S: LessonStorage> LessonEngine<S> {
 
     /// Returns this station's part in the repair. Call it about twice a second, from the start on.
     pub fn update_repair_status(&mut self, now: LocalTime) -> RepairStatus {
+        self.decoder.verifier.review_fragments(now, &mut self.logs);
         let unix_ms = self.settings.get_unix_ms(now);
         (self.duties).get_status(unix_ms, &self.logs, self.settings.is_repairer)
     }
@@ -286,7 +293,6 @@ impl<S: LessonStorage> LessonEngine<S> {
     /// held since the turn's last commit is a gap again.
     pub fn commit(&mut self) {
         self.logs.commit();
-        self.decoder.verifier.review_fragments(&mut self.logs);
     }
 
     /// Returns what this station holds and lacks of the turn `id`.

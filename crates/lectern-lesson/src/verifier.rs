@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
-use lectern_types::{Layer, LogId};
+use lectern_types::{Layer, LocalTime, LogId};
 use lectern_wire::ParseError;
 use lectern_wire::lesson::record::{MAX_RECORD_BYTES, Record};
 use lectern_wire::lesson::repair::get_row_bytes;
@@ -15,6 +16,8 @@ use crate::{HeldSource, LessonStorage, RangeSet, SYMBOL_BYTES};
 /// One step ends once it has examined this many bytes.
 const STEP_BYTES: usize = 1 << 18;
 const BUFFER_BYTES: usize = STEP_BYTES + MAX_RECORD_BYTES;
+/// The parts of a live record arrive within this time, as do the solutions of neighboring columns.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 /// A search skips other record types, which makes it 16 times faster.
 const MAX_SEARCHED_TYPE: u8 = 15;
 
@@ -69,9 +72,10 @@ pub(crate) struct Verifier {
     pending: BTreeMap<LogId, RangeSet>,
     /// The log, start and end of each fragment at the last review.
     reviewed: BTreeSet<(LogId, u64, u64)>,
+    review_time: Option<LocalTime>,
     /// The rejected bytes at the last review.
     rejected_bytes: u64,
-    /// Whether bytes were added since the last call of [`Self::review_fragments`].
+    /// Whether bytes were added since the last review.
     is_progressing: bool,
     /// Whether parts of rows are searched too. Doing so after each column would read a gap 60 times.
     is_thorough: bool,
@@ -88,8 +92,15 @@ impl Verifier {
     }
 
     /// Ensures that no byte stays written but unverified by chance, where it could be wrong and spoil
-    /// other solutions. Call it every few seconds.
-    pub fn review_fragments<S: LessonStorage>(&mut self, logs: &mut Logs<S>) {
+    /// other solutions.
+    pub fn review_fragments<S: LessonStorage>(&mut self, now: LocalTime, logs: &mut Logs<S>) {
+        if self
+            .review_time
+            .is_some_and(|time| now - time < REVIEW_INTERVAL)
+        {
+            return;
+        }
+        self.review_time = Some(now);
         let rejected_bytes = logs.statistics.rejected_bytes;
         let is_examined = self.pending.is_empty();
         let has_failed = is_examined
@@ -158,15 +169,16 @@ impl Verifier {
     }
 }
 
-/// Holds the records that the written `range` of `log` completes. It is a part of a live record.
-pub(crate) fn verify_live_part<S: LessonStorage>(
+/// Holds the records that the written `range` of `log` completes. It came with the live stream.
+pub(crate) fn verify_live_parts<S: LessonStorage>(
     logs: &mut Logs<S>,
     log: LogId,
-    range: Range<u64>,
+    mut range: Range<u64>,
     source: HeldSource,
 ) {
-    if let Some(fragment) = Fragment::find(logs, log, range) {
+    while let Some(fragment) = Fragment::find(logs, log, range.clone()) {
         examine_written(logs, log, &fragment, source);
+        range.start = fragment.range.end.min(range.end);
     }
 }
 

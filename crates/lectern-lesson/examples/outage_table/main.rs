@@ -61,7 +61,7 @@ struct Arguments {
     thread_count: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The rows in an equation for each doubling of their age. With 4096 it has every row.
+    /// The least density. With 4096 an equation has every row.
     #[arg(long, default_value_t = EngineSettings::new(0, 0).density)]
     density: u16,
 }

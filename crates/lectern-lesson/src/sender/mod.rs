@@ -33,6 +33,8 @@ const MIN_BASE_RATE_FACTOR: f64 = 2.0;
 const MIN_BASE_ARCHIVE_SHARE: f64 = 0.05;
 /// The least share of the base layer while no log grows.
 const MIN_IDLE_BASE_SHARE: f64 = 0.25;
+/// Bounds the cost of a slow sender's equations.
+const MAX_DENSITY_FACTOR: f64 = 4.0;
 /// One packet in this many is a catalog.
 const CATALOG_INTERVAL_COUNT: u64 = 128;
 /// A catalog has this many of the newest turns, and as many of the others in rotation.
@@ -165,32 +167,35 @@ impl Sender {
             scope,
             settings.get_unix_ms(now),
         );
-        for layer in &mut self.layers {
-            layer.update_windows(now, logs, &coverage, settings.density);
+        let source_rates = self.source_rates.each_mut().map(|meters| {
+            meters.each_mut().map(|meter| meter.update_rate(now))
+                [usize::from(scope != RepairScope::OwnTurns)]
+        });
+        let output_rate = self.output_rate.update_rate(now).max(1.0);
+        for (index, layer) in self.layers.iter_mut().enumerate() {
+            let repair_rate = output_rate * self.shares[index].iter().sum::<f64>();
+            let density = scale_density(settings.density, source_rates[index], repair_rate);
+            layer.update_windows(now, logs, &coverage, density);
         }
-        self.update_shares(now, scope);
+        self.update_shares(now, source_rates, output_rate);
     }
 
-    fn update_shares(&mut self, now: LocalTime, scope: RepairScope) {
+    /// Divides `output_rate` among the streams, for layers that grow at `source_rates`.
+    fn update_shares(&mut self, now: LocalTime, source_rates: [f64; 3], output_rate: f64) {
         let demands: [f64; 3] = std::array::from_fn(|index| {
-            let rates = self.source_rates[index]
-                .each_mut()
-                .map(|rate| rate.update_rate(now));
-            let rate = rates[usize::from(scope != RepairScope::OwnTurns)];
             let layer = &self.layers[index];
             // A drained layer serves only stations that return later, and after a restart no rate
             // is known. Then the sizes decide.
             let size_demand = layer.get_covered_bytes() as f64 / DRAINED_CYCLE_S;
             match layer.is_drained(now) {
                 true => size_demand,
-                false => LAYER_WEIGHTS[index] * (rate + size_demand),
+                false => LAYER_WEIGHTS[index] * (source_rates[index] + size_demand),
             }
         });
         let total_demand: f64 = demands.iter().sum();
         if total_demand == 0.0 {
             return self.shares = Default::default();
         }
-        let output_rate = self.output_rate.update_rate(now).max(1.0);
         let is_idle = self.layers.iter().all(|layer| layer.is_idle(now));
         let base_share = (demands[0] / total_demand)
             .max(MIN_BASE_RATE_FACTOR * demands[0] / LAYER_WEIGHTS[0] / output_rate)
@@ -238,4 +243,11 @@ impl Sender {
         };
         catalog.to_bytes()
     }
+}
+
+/// Returns the density at which each row of a gap is in as many equations as with an instant repair.
+/// Rows age while a slow one lasts, and are then selected less often.
+fn scale_density(density: u16, source_rate: f64, repair_rate: f64) -> u16 {
+    let factor = (1.0 + source_rate / (2.0 * repair_rate.max(1.0))).min(MAX_DENSITY_FACTOR);
+    (f64::from(density.max(1)) * factor).round() as u16
 }

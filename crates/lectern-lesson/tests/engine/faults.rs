@@ -2,6 +2,7 @@
 
 use lectern_lesson::{LessonStorage, RepairScope};
 use lectern_types::{Layer, LogChunk};
+use lectern_wire::lesson::record::Record;
 
 use crate::lesson::{Entry, TurnPlan, convert_time};
 use crate::network::{Network, plan_turn};
@@ -129,6 +130,13 @@ fn parts_of_a_record_are_held_only_together() {
         .clone();
     let chunk = network.lesson.get_chunk(&entry);
     for positions in [1024..chunk.bytes.len(), 0..512, 512..1024] {
+        for _ in 0..3 {
+            network.stations[0].engine.commit();
+            network.stations[0]
+                .engine
+                .update_repair_status(convert_time(0));
+            while network.stations[0].engine.run_step() {}
+        }
         assert!(!network.is_held(0, &entry));
         let part = LogChunk {
             offset: chunk.offset + positions.start as u64,
@@ -201,4 +209,30 @@ fn empty_station_receives_sound_that_is_longer_than_a_live_window() {
     network.stations[0].repair = Some((RepairScope::LastDay, 4935));
     // The limit is 140 s.
     network.wait_until_repaired(1, &Layer::ALL, 210.0);
+}
+
+#[test]
+fn record_that_contradicts_held_bytes_is_not_held() {
+    let mut network = Network::new(11, &[plan_turn(0..1)], 1);
+    let entry = network.lesson.entries[5].clone();
+    let chunk = network.lesson.get_chunk(&entry);
+    let (record, _) = Record::parse(chunk.log, chunk.offset, &chunk.bytes).unwrap();
+    let offset = chunk.offset - 10;
+    let other = LogChunk {
+        offset,
+        bytes: record.encode(chunk.log, offset).into(),
+        ..chunk.clone()
+    };
+    for chunk in [chunk, other] {
+        network.stations[0]
+            .engine
+            .handle_chunk(convert_time(0), &chunk);
+    }
+    assert!(
+        network
+            .get_held(0, entry.log)
+            .unwrap()
+            .iter()
+            .eq([&entry.range])
+    );
 }
