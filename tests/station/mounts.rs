@@ -72,7 +72,7 @@ fn known_issue_disk_that_is_neither_in_fstab_nor_known_is_not_reported() {
     fs::create_dir(network.get_path("srv")).unwrap();
     let station = network.start_station(1, &format!("{OPTIONS} --audio-input generated"));
     station.acquire_floor();
-    station.wait_for_log("wrote a recording");
+    station.wait_for_log("started a recording");
     let problem = station.find_problem(ProblemKind::Recording);
     assert!(
         problem.is_some_and(|problem| problem.contains("no disk is mounted")),
@@ -95,7 +95,7 @@ fn known_issue_recording_is_hidden_unreported_with_the_state_directory() {
     let options = "--record srv/recordings --state-directory srv/state --audio-input generated";
     let mut station = network.start_station(1, options);
     station.acquire_floor();
-    station.wait_for_log("wrote a recording");
+    station.wait_for_log("started a recording");
     assert!(station.process.terminate(TIMEOUT).unwrap().success());
     run_to_success(&mut network.create_command("mount -n -t tmpfs none srv"));
     let station = network.start_station(1, options);
@@ -138,7 +138,7 @@ fn exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_dis
     let mut station = network.start_station(1, &options);
     station.acquire_floor();
     station.wait_for_problem(ProblemKind::Recording);
-    station.wait_for_log("wrote a recording");
+    station.wait_for_log("started a recording");
     station.send_command("DELETE", "/api/floor", json!({}));
     // The file "a" fits the quota but not the disk, and "d" exceeds the quota beside "b".
     run_to_success(&mut network.create_command("mount -n -t tmpfs -o size=8400k none srv"));

@@ -95,12 +95,15 @@ impl Manifest {
         self.content.log_bytes = 0;
         self.store_content()?;
 
-        let mut paths = Vec::new();
+        let (mut paths, has_predecessor) = (Vec::new(), !replaced.is_empty());
         for (draft, entry) in drafts.into_iter().zip(&entries) {
             let path = self.get_path(entry);
             draft.path.persist(&path)?;
             replaced.retain(|old| old.name != entry.name);
-            tracing::info!(?path, "wrote a recording");
+            match has_predecessor {
+                true => tracing::info!(?path, "replaced a recording"),
+                false => tracing::info!(?path, "started a recording"),
+            }
             paths.push((entry.id.0, path));
         }
         File::open(&self.recording_directory)?.sync_all()?;
