@@ -119,7 +119,10 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
             uplink: Some(uplink),
         },
         observers: Observers::start(config, scheduling, &ports, &mut allocator)?,
-        disks: disks::Disks::create().context("cannot create the stations' directories")?,
+        disks: disks::Disks::create(
+            (scenario.stations.is_recording).then(|| output_directory.clone()),
+        )
+        .context("cannot create the stations' directories")?,
         process_group: ProcessGroup::new()?,
         log: RunnerLog::create(output_directory)?,
         scheduling,

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use lectern_trace::scenario::{DeckCursor, StationSetup};
-use lectern_trace::{
-    Micros, ProcessId, RunnerEvent, get_recording_directory, get_station_log_path,
-};
+use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
 use lectern_types::{MediaKind, MediaSet};
 
 use super::context::RunContext;
@@ -22,7 +20,7 @@ pub struct StationProcess {
     pub deck_cursor: DeckCursor,
     /// The media of the user's open floor request.
     pub requested_media: Option<MediaSet>,
-    id: ProcessId,
+    pub id: ProcessId,
     client: StationClient,
     is_ready: bool,
     /// Whether the station may run a PSNR meter.
@@ -80,11 +78,10 @@ impl StationProcess {
         } else {
             command.arg("--rtp-output-codec=received");
         }
-        if scenario.stations.is_recording {
-            let directory = get_recording_directory(&context.config.output_directory, id.station);
+        let disks = &context.disks;
+        if let Some(directory) = disks.get_recording_directory(station_index) {
             command.arg("--record").arg(directory);
         }
-        let disks = &context.disks;
         disks.prepare_state(station_index, setup.disk)?;
         command
             .arg("--state-directory")

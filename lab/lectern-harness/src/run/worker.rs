@@ -144,11 +144,12 @@ impl Worker<'_, '_> {
             }
         }
         self.inspect_process();
-        if let Some(mut process) = self.process.take() {
+        if let Some(process) = &mut self.process {
             // A thousand processes that exit together stall the whole host for most of a second.
             thread::sleep(Duration::from_millis(u64::from(self.station % 1000) * 2));
-            self.set_delivery(false);
+            (self.context.bus).set_running(self.station as usize, false);
             process.child.terminate(TERMINATION_TIMEOUT);
+            self.end_process();
         }
         if let Some(StationStudio { studio, .. }) = self.studio.take() {
             self.context
@@ -248,8 +249,8 @@ impl Worker<'_, '_> {
             Step::Kill => {
                 self.inspect_process();
                 self.send_signal(Signal::SIGKILL, RunnerEvent::Kill(station))?;
-                self.process = None;
                 self.set_delivery(false);
+                self.end_process();
                 Ok(())
             }
             Step::SaveDisk => {
@@ -496,6 +497,24 @@ impl Worker<'_, '_> {
         }
     }
 
+    /// Waits for the exit of the process, and logs what it left of the lesson.
+    fn end_process(&mut self) {
+        let Some(id) = self.process.take().map(|process| process.id) else {
+            return;
+        };
+        match self.context.disks.read_lesson(id.station as usize) {
+            Some(Ok(ranges)) => {
+                (self.context.log).record_event(RunnerEvent::StoredLesson(id, ranges))
+            }
+            Some(Err(error)) => {
+                let error =
+                    anyhow::Error::new(error).context(format!("cannot read the lesson of {id}"));
+                _ = self.context.source_error.set(error);
+            }
+            None => {}
+        }
+    }
+
     /// Logs the process's resource use, or that it has exited.
     fn inspect_process(&mut self) {
         let Some(process) = &mut self.process else {
@@ -503,7 +522,7 @@ impl Worker<'_, '_> {
         };
         if let Some(exit) = process.poll_exit() {
             self.context.log.record_event(exit);
-            self.process = None;
+            self.end_process();
         } else if let Some(usage) = process.sample_usage() {
             self.context.log.record_event(usage);
         }

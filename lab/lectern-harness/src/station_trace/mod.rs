@@ -7,6 +7,7 @@ mod pages;
 mod received;
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,7 +16,9 @@ use lectern_codec::{Capture, Picture};
 use lectern_generator::GeneratedSources;
 use lectern_station::{EventSink, Extensions, Generator, InputSpec, OutputCodec, StationOptions};
 use lectern_trace::{LogWriter, Micros, StationLogWriter};
-use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
+use lectern_types::{
+    EncodedPage, Event, FrameIndex, GrantId, InputFrame, LogChunk, LogId, MediaKind,
+};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
@@ -160,6 +163,14 @@ impl EventSink for TraceSink {
         if kind == MediaKind::Screen {
             self.page_meter.record_frame(frame);
         }
+    }
+
+    fn record_lesson_chunk(&mut self, now: Micros, chunk: &LogChunk) {
+        self.log.record_lesson_chunk(now, chunk);
+    }
+
+    fn record_lesson_range(&mut self, now: Micros, log: LogId, range: Range<u64>) {
+        self.log.record_lesson_range(now, log, range);
     }
 
     fn record_heartbeat(&mut self, now: Micros, local_drop_count: u64) -> io::Result<()> {

@@ -7,13 +7,13 @@ use std::io::Write;
 use anyhow::{Context, Result};
 use lectern_lesson::{EngineSettings, LessonEngine};
 use lectern_proto::Station;
-use lectern_trace::{Micros, SECOND, StationLogWriter};
+use lectern_trace::{MILLISECOND, Micros, StationLogWriter};
 use lectern_types::{ChunkOrigin, Layer, LessonInput, LocalTime};
 
 pub(crate) use self::disk::LessonDisk;
 
 /// A kill loses what became held since the last commit.
-const COMMIT_INTERVAL: Micros = 5 * SECOND;
+const COMMIT_INTERVAL: Micros = 500 * MILLISECOND;
 
 pub(crate) struct ProcessLesson {
     engine: LessonEngine<LessonDisk>,
