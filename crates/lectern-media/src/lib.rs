@@ -21,5 +21,5 @@ pub use error::{FrameError, MAX_FRAME_BYTES};
 pub use link::{LinkEstimate, LinkState};
 pub use log::{LogEntry, LogWriter};
 pub use receiver::MediaReceiver;
-pub use sender::{MediaCounters, MediaSender};
+pub use sender::{MediaCounters, MediaSender, reduce_rates_for_lesson};
 pub use uplink::{Pacer, UplinkController};

@@ -511,9 +511,16 @@ impl Station {
         if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
             self.state.set_slot_rate(rate_kbps);
             self.short_grants.set_usable_rate(rate_kbps);
-            self.view_events
-                .push_back(Event::MediaRatesChanged(get_media_rates(rate_kbps)));
+            self.announce_media_rates();
         }
+    }
+
+    fn announce_media_rates(&mut self) {
+        let mut rates = get_media_rates(self.usable_rate_kbps);
+        if self.lesson.is_stored() {
+            rates = lectern_media::reduce_rates_for_lesson(rates);
+        }
+        self.view_events.push_back(Event::MediaRatesChanged(rates));
     }
 
     fn get_scene(&self) -> SceneId {

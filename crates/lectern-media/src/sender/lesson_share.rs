@@ -1,17 +1,32 @@
-//! Decides which packets a speaker leaves to the repair of the lesson.
+//! Decides which packets a speaker leaves to the repair of the lesson. `journal/lesson-share.md`
+//! has the measurements.
 
 use std::time::Duration;
 
-use lectern_types::LocalTime;
-
+use lectern_types::{LocalTime, MediaRates};
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 
 use super::MediaSender;
 
-/// Beside pictures, the lesson gets one in this many of the slot's bits.
-const SLOT_DIVISOR: u32 = 5;
-/// The longest time for which packets that the lesson did not get remain owed to it.
-const MAX_DEBT: Duration = Duration::from_secs(1);
+/// The least and the most of the slot that the lesson gets beside pictures. The least repairs sound.
+const SLOT_SHARES: [f64; 2] = [0.06, 0.28];
+/// The spare shares of the live stream at which the lesson gets those. Under the first, the live
+/// stream stops repeating its video and needs more keyframes, which doubles its loss.
+const SPARE_SHARES: [f64; 2] = [0.45, 0.6];
+/// The longest time for which packets that the lesson did not get remain owed to it. A longer debt
+/// is repaid just after a keyframe, when the live stream needs the idle packets most.
+const MAX_DEBT: Duration = Duration::from_millis(20);
+/// What remains of the camera's rate and of the screen's beside the lesson. Each costs under 1 dB.
+const VIDEO_RATE_PERCENT: u32 = 80;
+const SCREEN_RATE_PERCENT: u32 = 88;
+
+/// Returns the encoder rates of a station that repairs the lesson in its own slot.
+pub fn reduce_rates_for_lesson(rates: MediaRates) -> MediaRates {
+    let mut reduced = rates;
+    reduced.video_kbps = rates.video_kbps * VIDEO_RATE_PERCENT / 100;
+    reduced.screen_kbps = rates.screen_kbps * SCREEN_RATE_PERCENT / 100;
+    reduced
+}
 
 /// A token bucket of the lesson's packets.
 #[derive(Debug)]
@@ -52,9 +67,12 @@ impl MediaSender {
         if now < share.due_time {
             return false;
         }
-        let bit_count = 8 * (PACKET_OVERHEAD_BYTES + body_bytes) as u32;
-        let interval =
-            Duration::from_millis((bit_count * SLOT_DIVISOR).into()) / self.link.rate_kbps;
+        let ([min_spare, max_spare], [min_share, max_share]) = (SPARE_SHARES, SLOT_SHARES);
+        let fraction = ((self.spare_share - min_spare) / (max_spare - min_spare)).clamp(0.0, 1.0);
+        let rate_kbps =
+            f64::from(self.link.rate_kbps) * (min_share + fraction * (max_share - min_share));
+        let bit_count = 8 * (PACKET_OVERHEAD_BYTES + body_bytes) as u64;
+        let interval = Duration::from_millis(bit_count).div_f64(rate_kbps);
         share.due_time = share.due_time.max(now - MAX_DEBT) + interval;
         true
     }

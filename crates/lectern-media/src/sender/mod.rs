@@ -36,6 +36,7 @@ pub use self::counters::MediaCounters;
 use self::counters::ScreenIdentity;
 use self::late_audio::LateAudioQueue;
 use self::lesson_share::LessonShare;
+pub use self::lesson_share::reduce_rates_for_lesson;
 use self::pages::PageScheduler;
 use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
 use self::screen_class::ScreenClassifier;

@@ -169,9 +169,10 @@ impl Lesson {
 
 impl Station {
     /// Makes the station keep the bytes of the lesson's logs for [`Self::poll_lesson_input`].
-    /// Call it before any other input.
+    /// Call it before any other input. It lowers the encoders' rates, to make room for repair.
     pub fn enable_lesson(&mut self) {
         self.lesson.inputs.get_or_insert_default();
+        self.announce_media_rates();
     }
 
     /// Sets the wall clock that dates the own turns in the lesson. It orders nothing.

@@ -181,7 +181,7 @@ fn resumed_grant_starts_new_logs() {
 }
 
 #[test]
-fn repair_packets_get_a_fifth_of_a_slot_with_pictures() {
+fn repair_packets_get_over_a_quarter_of_a_slot_whose_pictures_are_small() {
     let mut network = Network::start_stations(true);
     assert_eq!(network.stations[LISTENER].get_repair_demand(), None);
     assert!(!network.stations[LISTENER].is_lesson_repaired(network.now));
@@ -199,7 +199,7 @@ fn repair_packets_get_a_fifth_of_a_slot_with_pictures() {
         }
     }
     let rate_kbps = received_bytes * 8 / 20_000;
-    assert!((800..1200).contains(&rate_kbps), "{rate_kbps} kbit/s");
+    assert!((1200..1400).contains(&rate_kbps), "{rate_kbps} kbit/s");
     assert!(network.stations[LISTENER].is_lesson_repaired(network.now));
 }
 
