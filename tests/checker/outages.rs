@@ -63,8 +63,59 @@ fn sender_that_takes_nothing_from_its_input_fails() {
 
 #[test]
 fn sender_may_leave_out_video_only_while_its_small_slot_is_half_full() {
-    // The holder sends 120 kbit/s.
-    assert_limit(CONTINUITY, [240, 241], leave_out_video);
+    // The holder sends 720 kbit/s.
+    assert_limit(CONTINUITY, [1440, 1441], |records, slot_rate_kbps| {
+        let times = (SECOND..30 * SECOND).step_by(10_000);
+        (records.bus).extend(times.map(|time| build_packet(0, PacketKind::Audio, time + 1, 750)));
+        leave_out_video(records, slot_rate_kbps);
+    });
+}
+
+#[test]
+fn camera_may_stop_only_in_a_slot_under_1250_kbps() {
+    assert_limit(CONTINUITY, [1249, 1250], leave_out_video);
+}
+
+#[test]
+fn camera_returns_within_3_s_of_its_slots_capacity() {
+    assert_limit("late_join", [23.0, 23.05], |records, time_s| {
+        records.add_impairment(0, ImpairmentKind::UplinkRate(300), 10.0, 20.0);
+        records.remove_outputs(1, MediaKind::Video, 10.0, time_s);
+    });
+}
+
+/// Gives each screen frame 25 kB, in a slot of `slot_rate_kbps` of which sound takes 120.
+fn enlarge_screen_frames(records: &mut Records, slot_rate_kbps: u32) {
+    records.get_run_info().slot_rate_kbps = slot_rate_kbps;
+    for record in records.get_log(0) {
+        if let StationEvent::Input(input) = &mut record.event
+            && input.kind == MediaKind::Screen
+        {
+            (input.byte_count, input.reference_distance) = (25_000, 0);
+        }
+    }
+}
+
+#[test]
+fn slow_slot_adds_a_pictures_airtime_to_its_deadlines() {
+    // At 128 kbit/s the airtime counts at a quarter of the slot, although sound leaves less.
+    for (rate_kbps, airtime_s) in [(1250, 0.0), (1120, 0.2), (320, 1.0), (128, 6.25)] {
+        let times_s = [13.0, 13.001].map(|time_s: f64| time_s + airtime_s);
+        assert_limit("screen_freshness", times_s, |records, time_s| {
+            enlarge_screen_frames(records, rate_kbps);
+            records.remove_outputs(1, MediaKind::Screen, 11.0, time_s.floor() - 1.0);
+            let capture_s = time_s.floor() - 1.0;
+            records.find_output(1, MediaKind::Screen, capture_s).time = to_micros(time_s);
+        });
+        let times_s = [14.0, 14.001].map(|time_s: f64| time_s + airtime_s);
+        assert_limit("late_join", times_s, |records, time_s| {
+            enlarge_screen_frames(records, rate_kbps);
+            records.add_impairment(1, ImpairmentKind::DownlinkCut, 10.0, 11.0);
+            records.remove_outputs(1, MediaKind::Screen, 10.0, time_s.floor() - 1.0);
+            let capture_s = time_s.floor() - 1.0;
+            records.find_output(1, MediaKind::Screen, capture_s).time = to_micros(time_s);
+        });
+    }
 }
 
 fn leave_out_video(records: &mut Records, slot_rate_kbps: u32) {
@@ -190,7 +241,13 @@ fn add_state_packets(records: &mut Records, start_s: f64, kilobit_count: i64) {
 }
 
 #[test]
-fn holder_share_of_control_shrinks_with_its_slot() {
+fn holder_share_of_control_shrinks_with_its_slot_down_to_1250_kbps() {
+    for rate_kbps in [1250, 300] {
+        assert_limit("control_budget", [44, 45], |records, kilobit_count| {
+            records.add_impairment(0, ImpairmentKind::UplinkRate(rate_kbps), 5.0, 25.0);
+            add_state_packets(records, 10.0, kilobit_count);
+        });
+    }
     assert_limit("control_budget", [88, 89], |records, kilobit_count| {
         records.get_run_info().slot_rate_kbps = 2500;
         add_state_packets(records, 10.0, kilobit_count);

@@ -284,6 +284,15 @@ impl Stream<'_> {
         ]
     }
 
+    /// Returns the time that a slow slot adds to `timer`, for the screen that is current at its start.
+    pub fn compute_airtime_allowance(&self, timer: &Span) -> Micros {
+        let is_screen = self.source.kind == MediaKind::Screen;
+        let frame = (self.source.find_current_frame(timer.start)).filter(|_| is_screen);
+        frame.map_or(0, |frame| {
+            self.grant.compute_airtime_allowance(frame, timer)
+        })
+    }
+
     /// Returns when another sender's frame first replaced `output`, or a later frame, in its slot.
     pub fn find_displacement_time(&self, output: &Output) -> Micros {
         let mut times = self.displacement_times.iter().copied();

@@ -22,6 +22,9 @@ pub const EXPIRY_LIMIT: Micros = 8 * SECOND;
 pub const ADAPTATION_LIMIT: Micros = 2 * SECOND;
 /// The slot capacity for which the rates of the promises are stated.
 pub const STANDARD_SLOT_RATE_KBPS: u32 = 5000;
+/// The capacity under which a slot is *slow*: the camera may stop, a picture's airtime extends its
+/// deadline, and the holder's share of control traffic stops shrinking.
+pub const SLOW_SLOT_RATE_KBPS: u32 = 1250;
 /// The amount of cold state that extends its deadline by one second, in a standard slot.
 const COLD_BYTES_PER_SECOND: i64 = 4000;
 

@@ -29,6 +29,11 @@ pub struct Reception {
     /// The loss and its floor, by playout delay.
     audio_losses: BTreeMap<Micros, (Mean, Mean)>,
     video_loss: Mean,
+    /// These count from 2 s after a slot's capacity falls until it returns.
+    slowed_audio_loss: (Mean, Mean),
+    slowed_screen_delay: Histogram,
+    /// From the return of a slot's capacity to the output of video that was captured after it.
+    video_return_delay: Histogram,
 }
 
 impl Reception {
@@ -83,9 +88,45 @@ impl Reception {
         let settled = receiver.span.start + CONVERGENCE_LIMIT..receiver.span.end;
         let source_times = find_measured_times(truth, stream.grant, stream.source).clip(&settled);
         let measured = &(&source_times - &truth.find_scripted_faults(receiver.process)) - excluded;
+        self.add_measured_times(truth, receiver, stream, &measured);
+        let slowed_times = &stream.grant.slowed_times;
+        let mut slowed = Self::default();
+        let adapted_times = &(&measured & slowed_times) - &stream.grant.capacity_falls;
+        slowed.add_measured_times(truth, receiver, stream, &adapted_times);
+        self.slowed_screen_delay.merge(&slowed.screen_delay);
+        for (loss, loss_floor) in slowed.audio_losses.into_values() {
+            self.slowed_audio_loss.0.merge(loss);
+            self.slowed_audio_loss.1.merge(loss_floor);
+        }
+        if stream.source.kind == MediaKind::Video {
+            for return_time in slowed_times.iter().map(|span| span.end) {
+                self.add_video_return(stream, return_time, &measured);
+            }
+        }
+    }
+
+    fn add_video_return(&mut self, stream: &Stream, return_time: Micros, measured: &TimeSet) {
+        let span = measured.find_span(return_time);
+        let Some(span) = span.filter(|span| return_time + CONVERGENCE_LIMIT <= span.end) else {
+            return;
+        };
+        let mut later_outputs = stream.split_outputs(return_time).1.iter();
+        let output = later_outputs.find(|output| output.frame.capture_time >= return_time);
+        let output_time = output.map_or(span.end, |output| output.time);
+        self.video_return_delay
+            .add_samples(output_time - return_time, 1);
+    }
+
+    fn add_measured_times(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        stream: &Stream,
+        measured: &TimeSet,
+    ) {
         match stream.source.kind {
-            MediaKind::Audio => self.add_audio(truth, receiver, stream, &measured),
-            MediaKind::Video => self.add_video(receiver, stream, &measured),
+            MediaKind::Audio => self.add_audio(truth, receiver, stream, measured),
+            MediaKind::Video => self.add_video(receiver, stream, measured),
             MediaKind::Screen => {
                 let faded = find_faded_send_times(truth, receiver, stream);
                 for span in measured.iter() {
@@ -205,6 +246,10 @@ impl Reception {
             loss_floor.merge(other_floor);
         }
         self.video_loss.merge(other.video_loss);
+        self.slowed_audio_loss.0.merge(other.slowed_audio_loss.0);
+        self.slowed_audio_loss.1.merge(other.slowed_audio_loss.1);
+        self.slowed_screen_delay.merge(&other.slowed_screen_delay);
+        self.video_return_delay.merge(&other.video_return_delay);
     }
 
     pub fn to_samples(&self) -> Samples {
@@ -216,6 +261,8 @@ impl Reception {
         samples.add_durations("screen_delay", &self.screen_delay);
         samples.add_durations("screen_delay_floor", &self.screen_delay_floor);
         samples.add_durations("video_freeze", &self.video_freezes);
+        samples.add_durations("slowed_screen_delay", &self.slowed_screen_delay);
+        samples.add_durations("video_return", &self.video_return_delay);
         samples.add_mean("screen_psnr_db", self.screen_psnr_db);
         samples.add_mean("screen_chroma_psnr_db", self.screen_chroma_psnr_db);
         samples.add_psnrs("screen_psnr_p5_db", &self.screen_psnrs);
@@ -224,6 +271,8 @@ impl Reception {
             ("audio_loss_percent", Mean::default()),
             ("audio_loss_floor_percent", Mean::default()),
             ("video_loss_percent", self.video_loss),
+            ("slowed_audio_loss_percent", self.slowed_audio_loss.0),
+            ("slowed_audio_loss_floor_percent", self.slowed_audio_loss.1),
         ] {
             samples.add_mean(name, share.to_percent());
         }

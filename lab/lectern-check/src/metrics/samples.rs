@@ -11,12 +11,14 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 25] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 27] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
     ("screen_delay_max_ms", "screen_delay", 100.0),
     ("screen_delay_floor_p99_ms", "screen_delay_floor", 99.0),
+    ("slowed_screen_delay_max_ms", "slowed_screen_delay", 100.0),
+    ("video_return_max_ms", "video_return", 100.0),
     ("video_freeze_p99_ms", "video_freeze", 99.0),
     ("transcoding_delay_p50_ms", "transcoding_delay", 50.0),
     ("transcoding_delay_p99_ms", "transcoding_delay", 99.0),

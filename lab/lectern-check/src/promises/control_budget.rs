@@ -4,7 +4,7 @@ use lectern_trace::{Micros, SECOND};
 use lectern_types::limits::SLOT_COUNT;
 
 use crate::findings::{Check, Findings, to_milliseconds, to_seconds};
-use crate::terms::{STANDARD_SLOT_RATE_KBPS, get_slot_scale};
+use crate::terms::{SLOW_SLOT_RATE_KBPS, STANDARD_SLOT_RATE_KBPS, get_slot_scale};
 use crate::time_set::TimeSet;
 use crate::truth::{ControlPacket, Grant, Truth};
 
@@ -81,7 +81,7 @@ fn check_scaled_share(truth: &Truth, grant: &Grant, findings: &mut Findings) {
             "the control traffic of {} in a slot of {rate_kbps} kbit/s",
             truth.get_holder(grant).id
         );
-        let limit_kbps = HOLDER_LIMIT_KBPS * get_slot_scale(rate_kbps);
+        let limit_kbps = HOLDER_LIMIT_KBPS * get_slot_scale(rate_kbps.max(SLOW_SLOT_RATE_KBPS));
         check_rate(&packets, SECOND, limit_kbps, &subject, findings);
     }
 }

@@ -27,13 +27,10 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
     for stream in &playback.streams {
         for span in stream.source.active.clip(&receiver.span).iter() {
             for trigger in list_triggers(receiver, stream, &span) {
-                let deadline = trigger.time + CONVERGENCE_LIMIT;
-                if stream
-                    .outages
-                    .clip(&(trigger.time..deadline))
-                    .get_duration()
-                    > SHORT_OUTAGE
-                {
+                let timer = trigger.time..trigger.time + CONVERGENCE_LIMIT;
+                let deadline = timer.end + stream.compute_airtime_allowance(&timer);
+                let outages = stream.outages.clip(&(trigger.time..deadline));
+                if outages.get_duration() > SHORT_OUTAGE || deadline > span.end {
                     findings.add_excused(Check::LateJoin, 1);
                     continue;
                 }

@@ -1,4 +1,6 @@
 //! The screen frame that a station shows was on the sender's screen within the last 2 s.
+//!
+//! A slow slot adds the airtime of the next picture.
 
 use lectern_trace::Micros;
 
@@ -10,16 +12,16 @@ use crate::timing::Timing;
 use crate::truth::Truth;
 
 pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
-    let scope = stream
-        .source
-        .active
-        .clip(&receiver.span)
-        .offset_bounds(CONVERGENCE_LIMIT, 0);
-    let checked = findings.count_time(
-        Check::ScreenFreshness,
-        &scope,
-        &find_freshness_exemptions(&stream.outages),
-    );
+    let active = stream.source.active.clip(&receiver.span);
+    let scope = active.offset_bounds(CONVERGENCE_LIMIT, 0);
+    let startup = &active - &scope;
+    // The timers that start with the source or the station, or after an outage, include the airtime.
+    let exemptions = &find_freshness_exemptions(&stream.outages) | &startup;
+    let exemptions = exemptions.iter().map(|span| {
+        let timer = span.end - FRESHNESS_LIMIT..span.end;
+        span.start..span.end + stream.compute_airtime_allowance(&timer)
+    });
+    let checked = findings.count_time(Check::ScreenFreshness, &scope, &exemptions.collect());
     let stale = &checked - &find_fresh_times(stream);
     findings.add_violations(Check::ScreenFreshness, &stale, |time| {
         let message = format!(
@@ -53,7 +55,13 @@ fn find_fresh_times(stream: &Stream) -> TimeSet {
         .iter()
         .zip(next_times)
         .map(|(output, next_time)| {
-            let expiry_time = stream.source.find_replacement_time(output.frame) + FRESHNESS_LIMIT;
+            let replacement_time = stream.source.find_replacement_time(output.frame);
+            let window = replacement_time..replacement_time + FRESHNESS_LIMIT;
+            let next_frame = stream.source.find_frame_from(replacement_time);
+            let expiry_time = window.end
+                + next_frame.map_or(0, |frame| {
+                    stream.grant.compute_airtime_allowance(frame, &window)
+                });
             output.time
                 ..next_time
                     .min(expiry_time)

@@ -3,9 +3,10 @@
 use lectern_trace::{Micros, SECOND};
 use lectern_types::{GrantId, MediaKind};
 
-use super::{GrantTraffic, Link, Process, ProcessIndex, Source};
+use super::{Frame, GrantTraffic, Link, Process, ProcessIndex, Source};
 use crate::terms::{
-    ADAPTATION_LIMIT, LEASE_DURATION, STANDARD_SLOT_RATE_KBPS, find_agreement_exemptions,
+    ADAPTATION_LIMIT, LEASE_DURATION, SLOW_SLOT_RATE_KBPS, STANDARD_SLOT_RATE_KBPS,
+    find_agreement_exemptions,
 };
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
@@ -15,6 +16,10 @@ const VIDEO_RECOVERY_LIMIT: Micros = 2 * SECOND;
 
 /// The most that a video input delivers.
 const VIDEO_RATE_KBPS: u32 = 1500;
+
+/// Airtime counts at no less than the slot's capacity over this, so that a sender which wastes its
+/// slot on sound gains no unbounded excuse.
+const MIN_PICTURE_SHARE_DIVISOR: u64 = 4;
 
 /// The index of a grant in [`super::Truth::grants`].
 pub type GrantIndex = usize;
@@ -42,6 +47,8 @@ pub struct Grant {
     pub slot_rates_kbps: Timeline<u32>,
     /// The first 2 s after each fall of the slot's capacity.
     pub capacity_falls: TimeSet,
+    /// The instants at which `set_slot_rate` kept the capacity under the channel's.
+    pub slowed_times: TimeSet,
 }
 
 impl Grant {
@@ -75,6 +82,10 @@ impl Grant {
         for source in &mut sources {
             source.outages = &outages | &capacity_falls;
         }
+        let select_rates_under =
+            |limit_kbps| slot_rates_kbps.select_times(&held, |&rate| rate < limit_kbps);
+        sources[MediaKind::Video as usize].add_outages(&select_rates_under(SLOW_SLOT_RATE_KBPS));
+        let slowed_times = select_rates_under(channel_rate_kbps);
         let echo_window = held.start - previous.map_or(0, |_| LEASE_DURATION)..held.end;
         sources[MediaKind::Video as usize].add_outages(&find_no_echo_times(
             &traffic,
@@ -94,6 +105,7 @@ impl Grant {
             outages,
             slot_rates_kbps,
             capacity_falls,
+            slowed_times,
         }
     }
 
@@ -111,6 +123,23 @@ impl Grant {
         let rates = self.slot_rates_kbps.iter_segments(window);
         let initial_rate = *self.slot_rates_kbps.get_value(window.start);
         rates.map(|(_, &rate)| rate).fold(initial_rate, u32::min)
+    }
+
+    /// Returns the time that the screen's `frame` and its chain take at the capacity that sound and
+    /// control leave, if the slot is slow in `window`. Otherwise it returns 0.
+    pub fn compute_airtime_allowance(&self, frame: &Frame, window: &Span) -> Micros {
+        let rate_kbps = self.find_min_slot_rate_kbps(window);
+        if rate_kbps >= SLOW_SLOT_RATE_KBPS {
+            return 0;
+        }
+        let seconds = window.start / SECOND..=window.end / SECOND;
+        let byte_counts = (self.traffic.sound_and_control_byte_counts).range(seconds.clone());
+        let used_bit_count = 8 * byte_counts.map(|(_, &count)| count).sum::<u64>();
+        let used_kbps = used_bit_count / (1000 * seconds.count() as u64);
+        let picture_kbps = (u64::from(rate_kbps).saturating_sub(used_kbps))
+            .max(u64::from(rate_kbps) / MIN_PICTURE_SHARE_DIVISOR);
+        let chain_bytes = self.sources[MediaKind::Screen as usize].count_chain_bytes(frame);
+        (8000 * chain_bytes / picture_kbps) as Micros
     }
 
     /// Returns the seconds in which the slot was smaller than a standard one, at least half full,

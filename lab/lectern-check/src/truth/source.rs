@@ -99,6 +99,28 @@ impl Source {
             })
     }
 
+    /// Returns the size of `frame` and of the frames that decoding it requires.
+    pub fn count_chain_bytes(&self, frame: &Frame) -> u64 {
+        let chain = std::iter::successors(Some(frame), |frame| {
+            let distance = Some(frame.reference_distance).filter(|&distance| distance > 0)?;
+            self.find_frame(FrameIndex(frame.index.0.wrapping_sub(distance.into())))
+        });
+        chain.map(|frame| u64::from(frame.byte_count)).sum()
+    }
+
+    /// Returns the first frame that was captured at or after `time`. Of a page, that is its preview.
+    pub fn find_frame_from(&self, time: Micros) -> Option<&Frame> {
+        let index = (self.frames).partition_point(|frame| frame.capture_time < time);
+        self.frames.get(index)
+    }
+
+    /// Returns the first frame that shows the screen of `time`, or a later one.
+    pub fn find_current_frame(&self, time: Micros) -> Option<&Frame> {
+        let index = (self.frames).partition_point(|frame| frame.capture_time <= time);
+        let newest = self.frames.get(index.saturating_sub(1))?;
+        self.find_frame_from(newest.capture_time)
+    }
+
     /// Returns the capture times inside `window`.
     pub fn find_captures(&self, window: &Span) -> &[Micros] {
         &self.capture_times[find_index_range(&self.capture_times, window)]

@@ -32,6 +32,8 @@ pub struct GrantTraffic {
     pub releases: Vec<Release>,
     /// The bytes sent in each whole second of the run, with IP and UDP headers.
     pub byte_counts: BTreeMap<i64, u64>,
+    /// The same for audio and control traffic alone.
+    pub sound_and_control_byte_counts: BTreeMap<i64, u64>,
     /// The send time and the body size of each file packet, and whether its sender received it.
     pub file_packets: Vec<(Micros, u32, bool)>,
     last_presenting_time: Option<Micros>,
@@ -94,8 +96,15 @@ impl GrantTraffic {
     pub fn add_packet(&mut self, packet: &PacketRecord, kind: PacketKind) {
         let time = packet.send_time + packet.queue_delay;
         let instant = time..time + 1;
-        *self.byte_counts.entry(time / SECOND).or_default() +=
-            u64::from(packet.byte_count) + IP_UDP_HEADER_BYTES as u64;
+        let byte_count = u64::from(packet.byte_count) + IP_UDP_HEADER_BYTES as u64;
+        *self.byte_counts.entry(time / SECOND).or_default() += byte_count;
+        if matches!(
+            kind,
+            PacketKind::Audio | PacketKind::Control | PacketKind::State
+        ) {
+            let byte_counts = &mut self.sound_and_control_byte_counts;
+            *byte_counts.entry(time / SECOND).or_default() += byte_count;
+        }
         let is_echoed = packet.outcome == DeliveryOutcome::Broadcast
             && (packet.sender).is_some_and(|station| !packet.lost_by.contains(&station));
         if kind == PacketKind::File {
