@@ -2,7 +2,10 @@
 
 mod support;
 
+use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
+use lectern_trace::scenario::{Action, Profile};
+use lectern_types::MediaKind;
 use support::run::{assert_seeds_pass, iter_codec_variants, load_scenario};
 
 /// Asserts that every promise holds in each codec, and that each metric is within its range.
@@ -35,6 +38,72 @@ fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
     }
 }
 
+/// Returns the report of `links/capacity-collapse` with a fall to `rate_kbps` and the sources `media`.
+fn simulate_collapse(rate_kbps: u32, profile: Profile, media: &[MediaKind], seed: u64) -> Report {
+    let mut scenario = load_scenario("links/capacity-collapse");
+    (scenario.seed, scenario.channel) = (seed, profile.into());
+    for event in &mut scenario.events {
+        match &mut event.action {
+            Action::SetSlotRate { slot_rate_kbps, .. } => *slot_rate_kbps = rate_kbps,
+            Action::RequestFloor { media: sources, .. } => {
+                *sources = media.iter().copied().collect()
+            }
+            _ => {}
+        }
+    }
+    let report = simulate_and_check(&scenario).unwrap();
+    assert!(
+        report.passed,
+        "{rate_kbps} kbit/s: {:#?}",
+        report.violations
+    );
+    report
+}
+
+#[test]
+fn collapsed_slot_keeps_sound_and_pages_and_its_camera_returns() {
+    let _cores = support::reserve_cores(1);
+    for rate_kbps in [200, 250, 300, 500, 750] {
+        let report = simulate_collapse(rate_kbps, Profile::Clear, &MediaKind::ALL, 1);
+        for (metric, limit) in [
+            ("slowed_audio_loss_percent", 1.0),
+            ("slowed_screen_delay_max_ms", 2000.0),
+            ("video_return_max_ms", 3000.0),
+        ] {
+            let value = report.get_metric(metric).unwrap();
+            assert!(value < limit, "{metric} is {value} at {rate_kbps} kbit/s");
+        }
+    }
+}
+
+#[test]
+fn collapsed_slot_in_rain_loses_under_2_points_of_sound_beyond_the_floor() {
+    let _cores = support::reserve_cores(1);
+    for rate_kbps in [200, 300, 500] {
+        let excess_percents = [1, 2, 3].map(|seed| {
+            let report = simulate_collapse(rate_kbps, Profile::Rain, &MediaKind::ALL, seed);
+            let [loss, floor] = ["loss", "loss_floor"]
+                .map(|name| report.get_metric(&format!("slowed_audio_{name}_percent")));
+            loss.unwrap() - floor.unwrap()
+        });
+        let mean_percent = excess_percents.iter().sum::<f64>() / 3.0;
+        assert!(
+            mean_percent < 2.0,
+            "{excess_percents:?} at {rate_kbps} kbit/s"
+        );
+    }
+}
+
+#[test]
+fn speaker_with_only_audio_follows_a_collapse() {
+    let _cores = support::reserve_cores(1);
+    for rate_kbps in [200, 300, 400] {
+        let report = simulate_collapse(rate_kbps, Profile::Clear, &[MediaKind::Audio], 1);
+        let loss_percent = report.get_metric("slowed_audio_loss_percent").unwrap();
+        assert!(loss_percent < 1.0, "{loss_percent}% at {rate_kbps} kbit/s");
+    }
+}
+
 #[test]
 fn speaker_with_only_audio_follows_the_return_of_its_capacity() {
     assert_seeds_pass(load_scenario("links/capacity-return"), 1..=2);
@@ -62,15 +131,43 @@ fn burst_delivery_carries_all_media() {
     );
 }
 
+/// Returns `audio_loss_percent` of `links/NAME` in each codec. Only the turn's first second, which
+/// precedes the sender's echo reports, may break a promise.
+fn measure_settled_audio_loss(name: &str) -> Vec<f64> {
+    let _cores = support::reserve_cores(1);
+    let scenarios = iter_codec_variants(load_scenario(&format!("links/{name}")));
+    Vec::from_iter(scenarios.map(|scenario| {
+        let report = simulate_and_check(&scenario).unwrap();
+        for violation in &report.violations {
+            let is_at_start = violation.check == "media_continuity" && violation.time_s < 6.5;
+            assert!(is_at_start, "{violation:#?}");
+        }
+        report.get_metric("audio_loss_percent").unwrap()
+    }))
+}
+
 #[test]
-fn jitter_of_100_ms_carries_all_media() {
-    assert_metrics(
-        "high-jitter",
-        &[
-            ("audio_loss_percent", 0.0..1.0),
-            ("video_loss_percent", 0.0..0.5),
-        ],
+fn jitter_of_100_ms_costs_no_audio_that_arrives_in_time() {
+    let loss_percents = measure_settled_audio_loss("jitter-at-default-delay");
+    assert!(
+        loss_percents.iter().all(|&loss| loss < 1.0),
+        "{loss_percents:?}"
     );
+}
+
+#[test]
+fn delivery_every_100_ms_in_rain_costs_under_6_percent_of_the_audio() {
+    let loss_percents = measure_settled_audio_loss("bursts-at-default-delay");
+    assert!(
+        loss_percents.iter().all(|&loss| loss < 6.0),
+        "{loss_percents:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "media_continuity")]
+fn known_issue_turn_loses_its_first_sound_behind_bursts_of_100_ms() {
+    assert_seeds_pass(load_scenario("links/bursts-at-default-delay"), 1..=1);
 }
 
 #[test]

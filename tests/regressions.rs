@@ -52,6 +52,11 @@ fn table_from_before_the_end_of_a_fade_does_not_restore_a_yielded_successor() {
 }
 
 #[test]
+fn holder_keeps_its_share_of_a_slot_of_800_kbps() {
+    assert_passes("control_budget-capacity-fall");
+}
+
+#[test]
 fn old_disk_does_not_restore_focus_areas_that_the_grant_has_dropped() {
     assert_passes("state_sync-52800647");
 }
@@ -177,7 +182,6 @@ define_known_issues! {
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
     known_issue_slot_stays_free_while_a_storm_and_a_pause_delay_three_reservers: "floor_progress-8200803" => 10.0..10.1,
     known_issue_hands_with_the_longest_names_are_late_in_the_smallest_slot: "state_sync-longest-names" => 16.0..22.0,
-    known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
     known_issue_lone_requester_waits_again_after_three_fades_at_its_win: "floor_progress-4013354" => 10.3..10.4,
     known_issue_removed_question_shows_again_as_an_outage_ends: "poll_tally-4007441" => 343.7..343.8,
     known_issue_successor_lacks_a_reply_that_it_heard_just_before_a_crash: "poll_tally-4015525" => 141.0..141.1,

@@ -196,7 +196,7 @@ interface OwnStatus {
   request_number: number | null;
   choices: SourceChoices;
   earlier_choices: SourceChoices;
-  media_rates: { video_kbps: number };
+  media_rates: { audio_kbps: number; video_kbps: number };
   playout_delay_ms: number;
 }
 

@@ -416,6 +416,11 @@ impl Station {
             self.record_lesson_echo(arrival_time);
         }
         self.apply_usable_rate();
+        if let Some((grant, sender)) = &mut self.sender
+            && (header.grant, header.kind) == (*grant, PacketKind::Audio)
+        {
+            sender.record_audio_echo(header, arrival_time);
+        }
         self.monitor.record_packet(
             arrival_time,
             header,

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
+use lectern_types::limits::{DEFAULT_SLOT_RATE_KBPS, SLOW_SLOT_RATE_KBPS};
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::state::SYMBOL_HEADER_BYTES;
 
-/// A holder's share in a slot of the default rate. It shrinks in proportion to a smaller slot.
+/// A holder's share in a slot of the default rate. It shrinks in proportion to a smaller slot, down to
+/// [`SLOW_SLOT_RATE_KBPS`].
 const CONTROL_RATE_BPS: u64 = 178_000;
 /// The highest rate of state packets, headers included.
 const MAX_STATE_RATE_BPS: u64 = 108_000;
@@ -87,7 +88,7 @@ impl Budget {
     }
 
     pub(crate) fn set_slot_rate(&mut self, slot_rate_kbps: u32) {
-        self.slot_rate_kbps = slot_rate_kbps.clamp(1, DEFAULT_SLOT_RATE_KBPS);
+        self.slot_rate_kbps = slot_rate_kbps.clamp(SLOW_SLOT_RATE_KBPS, DEFAULT_SLOT_RATE_KBPS);
     }
 
     /// A second may hold one batch more, so batches start after a pause and have a lower rate.

@@ -182,7 +182,7 @@ impl Diagnosis {
                 )
             };
             let message =
-                format!("the channel's delay and jitter make audio too late to play; {remedy}");
+                format!("the channel's delay and jitter leave audio too little time; {remedy}");
             self.report_incident(now, ProblemKind::PlayoutDelay, message);
         }
     }

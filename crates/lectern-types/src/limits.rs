@@ -10,6 +10,8 @@ pub const IP_UDP_HEADER_BYTES: usize = 28;
 pub const DEFAULT_SLOT_RATE_KBPS: u32 = 5000;
 /// The smallest slot whose share of control traffic carries arbitration and the largest state in time.
 pub const MIN_SLOT_RATE_KBPS: u32 = 2500;
+/// A slot whose capacity has fallen under this is *slow*. It carries sound, then the screen, then the camera.
+pub const SLOW_SLOT_RATE_KBPS: u32 = 1250;
 /// Default size of a socket's receive buffer: about 0.9 s of a full channel.
 pub const DEFAULT_RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 /// Default audio deadline, counted from capture.

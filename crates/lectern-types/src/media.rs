@@ -176,6 +176,8 @@ pub struct OutputFrame {
 /// The encoded payload rates that fit a slot and leave room for repair.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MediaRates {
+    /// Constant Opus rate.
+    pub audio_kbps: u32,
     /// Nominal camera video rate.
     pub video_kbps: u32,
     /// Maximum sustained screen rate.

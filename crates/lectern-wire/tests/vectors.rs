@@ -94,6 +94,7 @@ fn audio_body_matches_its_vector_and_skips_unknown_fields() {
         codec: Codec::OPUS,
         max_delay: Duration::from_millis(275),
         log_epoch: 1,
+        echo: None,
     };
     let entry = AudioEntry {
         index: FrameIndex(5),
@@ -120,6 +121,23 @@ fn audio_body_matches_its_vector_and_skips_unknown_fields() {
     assert_eq!(AudioHeader::read(&mut reader), Ok(header));
     assert_eq!(AudioEntry::read(&mut reader, None), Ok(entry));
     assert_eq!(AudioEntry::read(&mut reader, Some(&entry)), Ok(earlier));
+}
+
+#[test]
+fn echo_report_matches_its_vector() {
+    let header = AudioHeader {
+        codec: Codec::OPUS,
+        max_delay: Duration::ZERO,
+        log_epoch: 0,
+        echo: Some(EchoReport {
+            sequence: 258,
+            arrival_time: WireTime(90_000),
+        }),
+    };
+    let mut body = Vec::new();
+    header.write(&mut body);
+    assert_eq!(body[5..], read_vector("the report that"));
+    assert_eq!(AudioHeader::read(&mut Reader::new(&body)), Ok(header));
 }
 
 #[test]

@@ -201,6 +201,7 @@ fn record_source(arguments: &Arguments) -> Result<Recording> {
     };
     let push_times = recording.change_times.clone();
     let rates = MediaRates {
+        audio_kbps: 64,
         video_kbps: arguments.video_kbps,
         screen_kbps: arguments.screen_kbps,
     };

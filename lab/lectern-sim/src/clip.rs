@@ -31,7 +31,8 @@ const DECK_COUNT: u64 = 4;
 /// Everything that determines a clip.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum ClipKey {
-    Audio,
+    /// Its rate in kbit/s.
+    Audio(u32),
     Video(MediaRates),
     Screen(MediaRates, ScreenSettings, u64),
     File(MediaRates, MediaKind, PathBuf),
@@ -56,9 +57,10 @@ impl ClipKey {
             0
         };
         match kind {
-            MediaKind::Audio => Self::Audio,
+            MediaKind::Audio => Self::Audio(rates.audio_kbps),
             MediaKind::Video => {
                 let rates = MediaRates {
+                    audio_kbps: 0,
                     screen_kbps: 0,
                     ..rates
                 };
@@ -124,7 +126,14 @@ fn record_generated_screen(
 fn encode_clip(key: &ClipKey, codec: PictureCodec) -> Result<Clip> {
     let (start, mut file_period) = (LocalTime::default(), None);
     let mut entries = match key {
-        ClipKey::Audio => record_clip(&mut create_audio_pipeline(start, 0)?, CLIP_DURATION)?,
+        &ClipKey::Audio(audio_kbps) => {
+            let mut pipeline = create_audio_pipeline(start, 0)?;
+            pipeline.set_rates(MediaRates {
+                audio_kbps,
+                ..MediaRates::default()
+            });
+            record_clip(&mut pipeline, CLIP_DURATION)?
+        }
         ClipKey::Video(rates) => {
             let mut pipeline = create_video_pipeline(start, 0, *rates);
             pipeline.set_codec(codec);

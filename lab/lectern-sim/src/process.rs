@@ -547,7 +547,7 @@ impl Process {
         if let Some(deck) = &mut self.deck {
             deck.set_encoder_rates(rates);
         }
-        for kind in [MediaKind::Video, MediaKind::Screen] {
+        for kind in MediaKind::ALL {
             let key = self.get_clip_key(kind);
             if let Some(player) = &mut self.players[kind as usize] {
                 player.replace_clip(load_clip(&key, self.codec)?);

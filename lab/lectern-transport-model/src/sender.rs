@@ -67,6 +67,7 @@ impl Setup {
             channel: Channel::new(&self.channel, self.seed, self.receiver_count + 1, 0),
             random: ChaCha8Rng::seed_from_u64(self.seed),
             control_time: 0,
+            next_sequences: [0; PacketKind::COUNT],
             result: Transmission {
                 setup: self,
                 frames,
@@ -116,6 +117,7 @@ struct SenderRun {
     channel: Channel,
     random: ChaCha8Rng,
     control_time: Micros,
+    next_sequences: [u64; PacketKind::COUNT],
     result: Transmission,
 }
 
@@ -145,9 +147,16 @@ impl SenderRun {
             };
             while let Some(broadcast) = self.channel.poll_broadcast(now) {
                 let mut is_received = false;
-                broadcast.deliver_copies(setup.receiver_count, |_| {
+                broadcast.deliver_copies(setup.receiver_count, |packet| {
                     is_received = !broadcast.is_corrupt(setup.receiver_count);
                     link.estimate.record_packet(!is_received);
+                    if let Ok(header) = Header::parse(packet)
+                        && is_received
+                        && header.kind == PacketKind::Audio
+                    {
+                        (self.sender)
+                            .record_audio_echo(&header, setup.convert_time(broadcast.time));
+                    }
                 });
                 if is_received {
                     link.estimate
@@ -230,11 +239,13 @@ impl SenderRun {
             self.sender.poll_packet(send_time, &mut body)?
         };
         assert!(body.len() <= MAX_BODY_BYTES);
+        let sequence = self.next_sequences[kind.index()];
+        self.next_sequences[kind.index()] += 1;
         let header = Header {
             kind,
             grant: GRANT,
             source_id: SourceId(0),
-            sequence: 0,
+            sequence,
             send_time: send_time.into(),
         };
         Some([&header.to_bytes()[..], &body, &[0; TAG_BYTES]].concat())

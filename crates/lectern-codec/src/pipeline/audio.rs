@@ -1,7 +1,7 @@
 //! Sound, encoded as Opus.
 
 use bytes::Bytes;
-use lectern_types::{InputFrame, LocalTime};
+use lectern_types::{InputFrame, LocalTime, MediaRates};
 use opus_rs::{Application, OpusEncoder};
 
 use crate::{
@@ -9,10 +9,10 @@ use crate::{
 };
 
 const FRAME_SAMPLE_COUNT: usize = size_of::<AudioSamples>() / size_of::<f32>();
-const BITRATE_BPS: i32 = 64_000;
+const INITIAL_BITRATE_BPS: i32 = 64_000;
 const MAX_OPUS_PACKET_BYTES: usize = 1276;
 
-/// Mono audio in 10 ms Opus frames at a constant 64 kbit/s.
+/// Mono audio in 10 ms Opus frames at a constant rate, which is 64 kbit/s until it is set.
 pub struct AudioPipeline {
     source: Box<dyn Source<AudioSamples>>,
     encoder: Box<OpusEncoder>,
@@ -26,7 +26,7 @@ impl AudioPipeline {
         let mut encoder = Box::new(
             OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Audio).map_err(convert_error)?,
         );
-        encoder.bitrate_bps = BITRATE_BPS;
+        encoder.bitrate_bps = INITIAL_BITRATE_BPS;
         encoder.use_cbr = true;
         let start_micros = source
             .get_next_capture_time()
@@ -77,6 +77,10 @@ impl Pipeline for AudioPipeline {
         self.source.advance();
         self.rtp_timestamp = self.rtp_timestamp.wrapping_add(FRAME_SAMPLE_COUNT as u32);
         Capture::without_frame(time)
+    }
+
+    fn set_rates(&mut self, rates: MediaRates) {
+        self.encoder.bitrate_bps = 1000 * rates.audio_kbps as i32;
     }
 
     /// Does nothing, because every audio frame is usable alone.

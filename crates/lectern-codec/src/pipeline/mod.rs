@@ -23,7 +23,11 @@ pub fn create_pipeline(
     rates: MediaRates,
 ) -> Result<Box<dyn Pipeline>, CodecError> {
     Ok(match source {
-        MediaSource::Audio(source) => Box::new(AudioPipeline::new(source)?),
+        MediaSource::Audio(source) => {
+            let mut pipeline = AudioPipeline::new(source)?;
+            pipeline.set_rates(rates);
+            Box::new(pipeline)
+        }
         MediaSource::Video(source) => Box::new(VideoPipeline::new(source, start, rates)),
         MediaSource::Screen(source) => Box::new(ScreenPipeline::new(source, start, rates)),
         MediaSource::LiveScreen(source) => Box::new(LiveScreenPipeline::new(source, start, rates)),
@@ -55,7 +59,7 @@ pub trait Pipeline: Send {
     /// Learns that another stream of the slot has a keyframe at `time`. A camera moves its own away.
     fn avoid_keyframe(&mut self, _time: LocalTime) {}
 
-    /// Encodes the following captures within `rates`. Audio has a fixed rate.
+    /// Encodes the following captures within `rates`.
     fn set_rates(&mut self, _rates: MediaRates) {}
 
     /// Encodes the following moving pictures as `codec`, from a keyframe if that is a change.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_codec::{AUDIO_FRAME_DURATION, Pipeline};
 use lectern_generator::{create_audio_pipeline, record_clip};
-use lectern_types::InputFrame;
+use lectern_types::{InputFrame, MediaRates};
 use ogg::{PacketWriteEndInfo, PacketWriter};
 
 use crate::support::*;
@@ -72,8 +72,29 @@ fn a_frame_is_due_after_its_last_sample() {
 
 #[test]
 fn ffmpeg_decodes_the_same_audible_signal() {
-    let frames = record_audio(3);
-    let output = run_media_tool("ffmpeg", &write_ogg_stream(&frames), "-f f32le -");
+    assert_decodable(&record_audio(3));
+}
+
+#[test]
+fn stream_stays_decodable_through_the_rates_of_a_slow_slot() {
+    let (mut pipeline, mut frames) = (create_audio_pipeline(START, 3).unwrap(), Vec::new());
+    for audio_kbps in [64, 24, 32, 48, 24, 64] {
+        pipeline.set_rates(MediaRates {
+            audio_kbps,
+            ..FULL_RATES
+        });
+        for _ in 0..100 {
+            let frame = pipeline.encode().unwrap().frame.unwrap();
+            assert_eq!(frame.data.len(), audio_kbps as usize * 10 / 8);
+            frames.push(frame);
+        }
+    }
+    assert_decodable(&frames);
+}
+
+/// Asserts that ffmpeg and the encoder's own library decode `frames` to the same audible signal.
+fn assert_decodable(frames: &[InputFrame]) {
+    let output = run_media_tool("ffmpeg", &write_ogg_stream(frames), "-f f32le -");
     let actual: Vec<f32> = output
         .as_chunks()
         .0

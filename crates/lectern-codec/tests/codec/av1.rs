@@ -119,6 +119,7 @@ fn a_change_of_codec_and_a_request_each_give_a_keyframe() {
 #[test]
 fn a_camera_postpones_its_keyframe_for_the_screens_but_not_for_long() {
     let rates = MediaRates {
+        audio_kbps: 64,
         video_kbps: 300,
         screen_kbps: 0,
     };
@@ -195,6 +196,7 @@ fn a_cut_is_a_keyframe() {
 fn dense_text_keeps_its_resolution_in_a_small_slot() {
     let mut pipeline = create_source("scroll", Av1);
     pipeline.set_rates(MediaRates {
+        audio_kbps: 64,
         video_kbps: 0,
         screen_kbps: 750,
     });
@@ -243,6 +245,7 @@ fn the_smallest_slot_keeps_half_the_frames() {
             let mut pipeline = create_source(content, codec);
             record_source(&mut *pipeline, 1);
             pipeline.set_rates(MediaRates {
+                audio_kbps: 64,
                 video_kbps: 90,
                 screen_kbps: 120,
             });

@@ -10,10 +10,12 @@ use lectern_types::{InputFrame, LocalTime, MediaRates};
 
 pub const START: LocalTime = LocalTime::from_micros(1_000_000);
 pub const FULL_RATES: MediaRates = MediaRates {
+    audio_kbps: 64,
     video_kbps: 1500,
     screen_kbps: 2000,
 };
 pub const REDUCED_RATES: MediaRates = MediaRates {
+    audio_kbps: 64,
     video_kbps: 1100,
     screen_kbps: 1100,
 };

@@ -109,6 +109,7 @@ fn a_requested_keyframe_is_the_next_frame_and_declares_color_and_no_reordering()
 #[test]
 fn a_slow_camera_has_keyframes_as_often() {
     let rates = MediaRates {
+        audio_kbps: 64,
         video_kbps: 1500,
         screen_kbps: 0,
     };

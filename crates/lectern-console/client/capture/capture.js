@@ -26,17 +26,17 @@ export class Capture {
   firstOpen;
   /** Since when the station's state has lacked this capture although it is open. */
   #unlistedTime = Infinity;
-  #videoKbps;
+  #rateKbps;
   #onError;
   #trackController = new AbortController();
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
   /**
    * @param {MediaKind} kind
-   * @param {number} videoKbps
+   * @param {number} rateKbps
    * @param {{onReconnect: () => void, onReplaced: () => void, onError: (message: string) => void}} handlers
    */
-  constructor(kind, videoKbps, { onReconnect, onReplaced, onError }) {
+  constructor(kind, rateKbps, { onReconnect, onReplaced, onError }) {
     let wasOpen = false;
     let [resolveFirstOpen, rejectFirstOpen] = [() => {}, () => {}];
     this.firstOpen = new Promise((resolve, reject) => {
@@ -64,8 +64,8 @@ export class Capture {
       else rejectFirstOpen();
     };
     this.#onError = onError;
-    this.#videoKbps = videoKbps;
-    this.#sendRequest({ type: "open", kind, videoKbps });
+    this.#rateKbps = rateKbps;
+    this.#sendRequest({ type: "open", kind, rateKbps });
   }
 
   /**
@@ -82,11 +82,11 @@ export class Capture {
 
   /**
    * Follows a change of the slot's capacity.
-   * @param {number} videoKbps
+   * @param {number} rateKbps
    */
-  setVideoRate(videoKbps) {
-    if (videoKbps !== this.#videoKbps) this.#sendRequest({ type: "rate", videoKbps });
-    this.#videoKbps = videoKbps;
+  setRate(rateKbps) {
+    if (rateKbps !== this.#rateKbps) this.#sendRequest({ type: "rate", rateKbps });
+    this.#rateKbps = rateKbps;
   }
 
   /** @param {import("./devices.js").Input} input Replaces the previous input. */

@@ -1,4 +1,4 @@
-/** @file Encodes a microphone as 10 ms Opus frames at 64 kbit/s. */
+/** @file Encodes a microphone as 10 ms Opus frames at the rate that the slot allows. */
 
 import { SAMPLES_PER_MS } from "../audio/timeline.js";
 import { readMediaClock } from "./upload-socket.js";
@@ -9,10 +9,16 @@ const MAX_PENDING_COUNT = 10;
 
 export class MicrophoneEncoder {
   #encoder;
+  #rateKbps;
+  #configuredKbps = 0;
   #rtpTimestamp = readMediaClock(SAMPLES_PER_MS);
 
-  /** @param {import("./upload-socket.js").UploadSocket} socket */
-  constructor(socket) {
+  /**
+   * @param {import("./upload-socket.js").UploadSocket} socket
+   * @param {number} rateKbps
+   */
+  constructor(socket, rateKbps) {
+    this.#rateKbps = rateKbps;
     this.#encoder = new AudioEncoder({
       output: (chunk) => {
         if (socket.hasCapacity(MAX_PENDING_COUNT)) socket.sendChunk(chunk, this.#rtpTimestamp);
@@ -26,14 +32,23 @@ export class MicrophoneEncoder {
     return this.#encoder.state === "closed";
   }
 
+  /**
+   * Reconfigures the encoder for `rateKbps` at the next samples.
+   * @param {number} rateKbps
+   */
+  setRate(rateKbps) {
+    this.#rateKbps = rateKbps;
+  }
+
   /** @param {AudioData} audio */
   encode(audio) {
-    if (this.#encoder.state === "unconfigured") {
+    if (this.#configuredKbps !== this.#rateKbps) {
+      this.#configuredKbps = this.#rateKbps;
       this.#encoder.configure({
         codec: "opus",
         sampleRate: audio.sampleRate,
         numberOfChannels: audio.numberOfChannels,
-        bitrate: 64_000,
+        bitrate: this.#rateKbps * 1000,
         bitrateMode: "constant",
         opus: { frameDuration: FRAME_DURATION_MS * 1000 },
       });

@@ -164,9 +164,18 @@ export class Sources {
     });
   }
 
+  /**
+   * Returns the rate of the browser's encoder for `kind`. The station encodes the screen.
+   * @param {MediaKind} kind
+   */
+  #getRateKbps(kind) {
+    const rates = this.#session.state.own.media_rates;
+    return kind === "audio" ? rates.audio_kbps : rates.video_kbps;
+  }
+
   /** Follows the changes that other tabs and clients make. */
   update() {
-    this.#captures.get("video")?.setVideoRate(this.#session.state.own.media_rates.video_kbps);
+    for (const [kind, capture] of this.#captures) capture.setRate(this.#getRateKbps(kind));
     const { requested_media: media, captured_media: capturedMedia } = this.#session.state.own;
     if (media?.includes("screen")) this.isDeckChosen = false;
     for (const kind of capturedMedia) this.#captureTimes.set(kind, this.#session.updateTime);
@@ -498,7 +507,7 @@ export class Sources {
     /** @type {Capture} */
     const capture =
       this.#captures.get(kind) ??
-      new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
+      new Capture(kind, this.#getRateKbps(kind), {
         onReconnect: () => this.#reconnectionTimes.set(kind, performance.now()),
         onReplaced: () => {
           // This tab's own upload replaces its capture too.

@@ -14,9 +14,9 @@ import { UploadSocket } from "./upload-socket.js";
  */
 
 /**
- * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
+ * @typedef {{type: "open", kind: MediaKind, rateKbps: number}
  *   | {type: "heartbeat" | "reconnect"}
- *   | {type: "rate", videoKbps: number}
+ *   | {type: "rate", rateKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
  *   | {type: "picture", picture: VideoFrame}
  *   | {type: "sound", port: MessagePort}
@@ -28,7 +28,7 @@ const HEARTBEAT_INTERVAL_MS = 200;
 
 /** @type {UploadSocket} */
 let socket;
-let videoKbps = 0;
+let rateKbps = 0;
 /** @type {() => Encoder} */
 let createEncoder;
 /** @type {Encoder | undefined} */
@@ -70,7 +70,7 @@ function openSocket(kind, isRaw) {
   createEncoder = () => {
     const onOverload = () => kind === "video" && openSocket(kind, false);
     if (isRaw) return new PictureUploader(socket, kind, onOverload, () => postMessage({ type: "changed" }));
-    return kind === "audio" ? new MicrophoneEncoder(socket) : new CameraEncoder(socket, videoKbps);
+    return kind === "audio" ? new MicrophoneEncoder(socket, rateKbps) : new CameraEncoder(socket, rateKbps);
   };
 }
 
@@ -93,7 +93,7 @@ function requestHeartbeat() {
 onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }) => {
   switch (request.type) {
     case "open":
-      videoKbps = request.videoKbps;
+      rateKbps = request.rateKbps;
       openSocket(request.kind, request.kind !== "audio");
       if (request.kind === "screen") requestHeartbeat();
       break;
@@ -105,8 +105,8 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
       socket.reconnect();
       break;
     case "rate":
-      videoKbps = request.videoKbps;
-      if (encoder instanceof CameraEncoder) encoder.setRate(videoKbps);
+      rateKbps = request.rateKbps;
+      if (encoder instanceof CameraEncoder || encoder instanceof MicrophoneEncoder) encoder.setRate(rateKbps);
       break;
     case "stream":
       await encodeStream(request.stream);

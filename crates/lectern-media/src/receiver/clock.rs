@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::WireTime;
+use lectern_wire::media::EchoReport;
 
+use super::echo_comparison::EchoComparison;
 use crate::config::DEFAULT_CHANNEL_DELAY;
 
 /// The transit estimate rises by one part in this many (500 ppm), which exceeds any clock drift.
@@ -20,8 +22,9 @@ const MAX_SAMPLING_ERROR: Duration = Duration::from_millis(24);
 const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
 /// The jitter term is this many times the mean excess transit time, over the square root of `n`.
 const JITTER_FACTOR: u32 = 10;
-/// The estimate rises past old packets, so under heavy loss it rests on a few recent ones.
-const SAMPLE_HALF_LIFE: Duration = Duration::from_secs(2);
+/// The estimate rises past old packets, so under heavy loss it rests on a few recent ones. A
+/// packet's weight falls to 1/e in this time. Steps would make the uncertainty jump, and drop audio.
+const SAMPLE_LIFETIME_NANOS: f64 = 3e9;
 /// Packets over which the transit time is averaged. They span several deliveries of a bursty modem.
 const JITTER_SAMPLE_COUNT: u32 = 256;
 /// The part of the error bound that the playout margins already cover.
@@ -77,7 +80,7 @@ struct Transit {
 /// Tracks the lowest transit time, which belongs to a packet delayed by the channel delay alone.
 ///
 /// Queueing only raises transit times, so a backlog that is read late leaves the mapping intact
-/// and its frames are recognized as late.
+/// and its frames are recognized as late. The sender's reports of its echoes bound the result.
 #[derive(Debug)]
 pub(super) struct SenderClock {
     pub channel_delay: Duration,
@@ -87,9 +90,8 @@ pub(super) struct SenderClock {
     settled_time: SenderTime,
     /// How far the announced channel delay has fallen since it was last settled.
     unsettled_fall: Duration,
-    /// Packets since the start or the newest long gap, halved every [`SAMPLE_HALF_LIFE`].
-    sample_count: u32,
-    next_halving_time: SenderTime,
+    /// Packets since the start or the newest long gap, weighted by [`SAMPLE_LIFETIME_NANOS`].
+    sample_count: f64,
     /// Moving average of the transit time.
     mean_transit_nanos: i64,
     /// The lowest transit time, as of the newest send time.
@@ -100,6 +102,7 @@ pub(super) struct SenderClock {
     drain_sample: Option<(LocalTime, i64)>,
     /// Whether every packet so far may be of one backlog, so that the error has no bound.
     pub is_provisional: bool,
+    echoes: EchoComparison,
 }
 
 fn compute_settled_time(send_time: SenderTime, channel_delay: Duration) -> SenderTime {
@@ -113,13 +116,13 @@ impl SenderClock {
             max_delay: Duration::ZERO,
             settled_time: SenderTime::default(),
             unsettled_fall: Duration::MAX,
-            sample_count: 0,
-            next_halving_time: SenderTime::default(),
+            sample_count: 0.0,
             mean_transit_nanos: 0,
             lowest: None,
             step: None,
             drain_sample: None,
             is_provisional: true,
+            echoes: EchoComparison::new(),
         }
     }
 
@@ -152,6 +155,8 @@ impl SenderClock {
         let send_time = self.unwrap_time(wire_time);
         let nanos = arrival_time.as_micros() * 1000 - send_time.as_nanos();
         let sample = Transit { send_time, nanos };
+        self.echoes
+            .remove_expired_blocks(arrival_time.as_micros() * 1000);
         if self.is_provisional {
             (self.drain_sample).take_if(|(_, previous)| nanos < *previous - STEP_THRESHOLD_NANOS);
             let (drain_time, _) = *self.drain_sample.get_or_insert((arrival_time, nanos));
@@ -161,24 +166,21 @@ impl SenderClock {
         let lowest = self.lowest.get_or_insert(sample);
         let gap_nanos = send_time.as_nanos() - lowest.send_time.as_nanos();
         if gap_nanos > MAX_GAP_NANOS {
-            self.sample_count = 0;
+            self.sample_count = 0.0;
         }
-        if self.sample_count == 0 {
+        if self.sample_count == 0.0 {
             self.unsettled_fall = Duration::MAX;
             self.settled_time = compute_settled_time(send_time, self.channel_delay);
         }
-        if self.sample_count == 0 || send_time >= self.next_halving_time {
-            self.sample_count /= 2;
-            self.next_halving_time = send_time.add_duration(SAMPLE_HALF_LIFE);
-        }
-        self.sample_count = self.sample_count.saturating_add(1);
+        let decay = gap_nanos.max(0) as f64 / SAMPLE_LIFETIME_NANOS;
+        self.sample_count = self.sample_count * (1.0 - decay).max(0.0) + 1.0;
         if gap_nanos > 0 {
             lowest.nanos += gap_nanos / DRIFT_DIVISOR;
             lowest.send_time = send_time;
         }
         lowest.nanos = lowest.nanos.min(nanos);
         let excess_nanos = nanos - lowest.nanos;
-        let averaged_count = self.sample_count.min(JITTER_SAMPLE_COUNT);
+        let averaged_count = (self.sample_count as u32).min(JITTER_SAMPLE_COUNT);
         self.mean_transit_nanos += (nanos - self.mean_transit_nanos) / i64::from(averaged_count);
         if excess_nanos < STEP_THRESHOLD_NANOS {
             self.step = None;
@@ -195,6 +197,32 @@ impl SenderClock {
         send_time
     }
 
+    /// Records the arrival of the audio packet with `sequence`, and the `echo` that it reports.
+    pub fn compare_echo(
+        &mut self,
+        sequence: u64,
+        arrival_time: LocalTime,
+        echo: Option<EchoReport>,
+    ) {
+        self.echoes
+            .record_arrival(sequence as u16, arrival_time.as_micros() * 1000);
+        if let Some(echo) = echo {
+            let echo_nanos = self.unwrap_time(echo.arrival_time).as_nanos();
+            self.echoes.record_echo(echo.sequence, echo_nanos);
+        }
+    }
+
+    /// Returns this station's clock minus the sender's.
+    #[inline]
+    fn get_offset_nanos(&self) -> i64 {
+        let transit_nanos = self.lowest.map_or(0, |lowest| lowest.nanos);
+        let offset_nanos = transit_nanos - 1000 * self.channel_delay.as_micros() as i64;
+        let range = self.echoes.offset_range.as_ref();
+        range.map_or(offset_nanos, |range| {
+            offset_nanos.clamp(*range.start(), *range.end())
+        })
+    }
+
     /// Returns the excess of the mean transit time over the lowest.
     fn get_jitter(&self) -> Duration {
         let excess_nanos = self
@@ -205,7 +233,17 @@ impl SenderClock {
 
     /// Returns how much too late a converted time may be.
     pub fn get_uncertainty(&self) -> Duration {
-        let sample_count = self.sample_count.max(1);
+        let uncertainty = self.get_transit_uncertainty();
+        let range = self.echoes.offset_range.as_ref();
+        range.map_or(uncertainty, |range| {
+            let excess_nanos = self.get_offset_nanos() - range.start();
+            uncertainty.min(Duration::from_nanos(excess_nanos as u64))
+        })
+    }
+
+    /// Returns the uncertainty that follows from transit times alone.
+    fn get_transit_uncertainty(&self) -> Duration {
+        let sample_count = (self.sample_count as u32).max(1);
         let jitter = self.get_jitter();
         let sampling_error =
             UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
@@ -237,7 +275,7 @@ impl SenderClock {
     pub fn get_max_delay(&self) -> Duration {
         let jitter = self.get_jitter();
         self.max_delay.max(self.channel_delay + 2 * jitter)
-            + self.get_uncertainty().min(MAX_SAMPLING_ERROR)
+            + self.get_transit_uncertainty().min(MAX_SAMPLING_ERROR)
     }
 
     /// Returns the sender's clock at `now`, unless its newest packet is older than `max_age`.
@@ -250,7 +288,6 @@ impl SenderClock {
     /// Converts an instant to this station's clock.
     #[inline]
     pub fn convert_time(&self, time: SenderTime) -> LocalTime {
-        let transit_nanos = self.lowest.map_or(0, |lowest| lowest.nanos);
-        LocalTime::from_micros((time.as_nanos() + transit_nanos) / 1000) - self.channel_delay
+        LocalTime::from_micros((time.as_nanos() + self.get_offset_nanos()) / 1000)
     }
 }

@@ -4,6 +4,7 @@ mod arena;
 mod assembly;
 mod audio;
 mod clock;
+mod echo_comparison;
 mod pages;
 mod picture;
 
@@ -141,6 +142,8 @@ impl MediaReceiver {
                 return Err(ParseError::Unsupported("audio codec"));
             }
             self.clock.max_delay = audio_header.max_delay;
+            self.clock
+                .compare_echo(header.sequence, arrival_time.min(now), audio_header.echo);
             self.audio.set_uncertainty(self.clock.get_uncertainty());
             let mut previous = None;
             while !reader.is_empty() {

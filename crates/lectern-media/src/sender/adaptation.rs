@@ -21,14 +21,14 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(3);
 const MAX_REDUCED_RATE_BACKLOG: Duration = Duration::from_millis(500);
 
 /// Returns the rate that audio and control leave for video, the screen and their repair.
-fn get_picture_rate_kbps(slot_rate_kbps: u32) -> u32 {
+pub(super) fn get_picture_rate_kbps(slot_rate_kbps: u32) -> u32 {
     slot_rate_kbps.saturating_sub(OTHER_TRAFFIC_KBPS).max(1)
 }
 
 /// Returns the mean time between packets of `symbol_bytes`.
-pub(super) fn compute_packet_interval(slot_rate_kbps: u32, symbol_bytes: usize) -> Duration {
+pub(super) fn compute_packet_interval(picture_rate_kbps: u32, symbol_bytes: usize) -> Duration {
     let bit_count = 8 * (symbol_bytes + PACKET_OVERHEAD_BYTES) as u64;
-    Duration::from_millis(bit_count) / get_picture_rate_kbps(slot_rate_kbps)
+    Duration::from_millis(bit_count) / picture_rate_kbps
 }
 
 impl MediaSender {
@@ -36,6 +36,7 @@ impl MediaSender {
     pub fn set_link_state(&mut self, now: LocalTime, link: LinkState) {
         let previous = std::mem::replace(&mut self.link, link);
         self.loss_model = link.estimate.get_loss_model();
+        self.pages.slot_rate_kbps = link.rate_kbps;
         self.pages.echo_loss_rate = link.echo_loss_rate;
         self.update_reduced_rate(now);
         self.drop_contested_video(now);
@@ -43,8 +44,17 @@ impl MediaSender {
             self.handle_echo_gap(now, time - previous_time);
         }
         if (link.rate_kbps, link.has_small_mtu) != (previous.rate_kbps, previous.has_small_mtu) {
+            if self.is_slot_slow() && link.rate_kbps <= previous.rate_kbps * 2 / 3 {
+                self.discard_oversized_frames(now);
+            }
             self.update_packet_size_and_rate(now);
         }
+        if self.is_slot_slow() {
+            // The audio's rate changes after the slot's.
+            let (rate_kbps, screen) = (self.get_slow_picture_rate_kbps(), &self.streams[SCREEN]);
+            self.packet_interval = compute_packet_interval(rate_kbps, screen.symbol_bytes);
+        }
+        self.resume_refused_screen(now);
     }
 
     /// Returns the channel delay of the newest link state.
@@ -114,9 +124,14 @@ impl MediaSender {
         } else {
             SYMBOL_BYTES
         };
-        self.packet_interval = compute_packet_interval(rate_kbps, symbol_bytes);
+        let symbol_bytes = symbol_bytes.min(self.get_max_symbol_bytes());
+        let picture_rate_kbps = match self.is_slot_slow() {
+            true => self.get_slow_picture_rate_kbps(),
+            false => get_picture_rate_kbps(rate_kbps),
+        };
+        self.packet_interval = compute_packet_interval(picture_rate_kbps, symbol_bytes);
         self.video_limit = (rate_kbps < self.configured_rate_kbps)
-            .then(|| VideoLimit::new(now, get_picture_rate_kbps(rate_kbps)));
+            .then(|| VideoLimit::new(now, picture_rate_kbps));
         for stream in &mut self.streams {
             if stream.symbol_bytes != symbol_bytes {
                 stream.set_symbol_bytes(now, symbol_bytes);

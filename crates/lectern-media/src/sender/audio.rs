@@ -44,6 +44,15 @@ struct QueuedFrame {
     send_deadline: LocalTime,
 }
 
+/// The schedule of a slow slot: one packet per `interval`, with its new frames and the repeats of
+/// those in the previous packets.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct AudioBatching {
+    /// From 1 to 3.
+    pub copy_count: usize,
+    pub interval: Duration,
+}
+
 /// The entries of an audio body.
 #[derive(Default)]
 pub(super) struct AudioPacket {
@@ -90,6 +99,8 @@ impl AudioPacket {
 #[derive(Debug, Default)]
 pub(super) struct AudioQueue {
     frames: VecDeque<QueuedFrame>,
+    /// The send times of the next batches of a slow slot. Those that are missing are not planned yet.
+    batch_times: VecDeque<LocalTime>,
 }
 
 impl AudioQueue {
@@ -114,6 +125,32 @@ impl AudioQueue {
             send_deadline: send_deadline.max(now + MIN_LIFETIME),
         });
         Ok(())
+    }
+
+    /// Moves the copies of the newest frame into the batches of a slow slot.
+    pub fn batch_copies(&mut self, now: LocalTime, batching: AudioBatching) {
+        if (self.batch_times.front()).is_some_and(|&time| time + batching.interval < now) {
+            self.batch_times.clear();
+        }
+        while self.batch_times.len() < COPY_TOLERANCES.len() {
+            let previous_time = self.batch_times.back();
+            let time = previous_time.map_or(now, |&time| time + batching.interval);
+            self.batch_times.push_back(time);
+        }
+        let Some(newest) = self.frames.back_mut() else {
+            return;
+        };
+        newest.sent_count = COPY_TOLERANCES.len() - batching.copy_count;
+        newest.copy_times = std::array::from_fn(|index| self.batch_times[index]);
+        newest.copy_times.rotate_right(newest.sent_count);
+        newest.send_deadline = (newest.send_deadline).max(self.batch_times[2] + batching.interval);
+    }
+
+    /// Keeps only the last `copy_count` copies of the newest frame.
+    pub fn limit_copies(&mut self, copy_count: usize) {
+        if let Some(newest) = self.frames.back_mut() {
+            newest.sent_count = COPY_TOLERANCES.len() - copy_count;
+        }
     }
 
     /// Adds one more copy of the newest frame, for a later `send_deadline`.
@@ -178,6 +215,7 @@ impl AudioQueue {
             return false;
         }
         self.remove_finished_frames(now);
+        self.batch_times.retain(|&time| time > due_time);
         let mut packet = AudioPacket::default();
         let mut group_start_time = None;
         for queued in &mut self.frames {

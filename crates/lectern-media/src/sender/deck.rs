@@ -51,6 +51,7 @@ impl MediaSender {
         let (screen, content) = (&mut self.streams[SCREEN], turn.to_bytes().into());
         // Unsent frames would only delay the page.
         screen.clear();
+        self.has_refused_screen = false;
         screen.push_frame(now, header, content, None, capture_time, now)?;
         screen.frames[0].sent_count = 1;
         let full_header = FrameHeader {

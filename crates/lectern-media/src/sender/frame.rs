@@ -8,7 +8,7 @@ use lectern_types::{ContentClass, LocalTime};
 use lectern_wire::media::{FrameHeader, SymbolBody};
 
 /// Allowance for jitter and hand-over before a video frame's send deadline.
-const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(6);
 
 #[derive(Debug)]
 pub(super) struct QueuedFrame {

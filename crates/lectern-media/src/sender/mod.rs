@@ -2,6 +2,7 @@
 
 mod adaptation;
 mod audio;
+mod audio_echoes;
 mod counters;
 mod deck;
 mod file_share;
@@ -16,6 +17,7 @@ mod reduced_rate;
 mod repair;
 mod scheduler;
 mod screen_class;
+mod slow_slot;
 mod stream;
 mod transmit;
 mod video_limit;
@@ -30,8 +32,9 @@ use lectern_types::{ContentClass, FrameIndex, InputFrame, Layer, LocalTime, Medi
 use lectern_wire::lesson::record::{AudioFrame, RecordContent};
 use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
 
-use self::adaptation::compute_packet_interval;
+use self::adaptation::{compute_packet_interval, get_picture_rate_kbps};
 use self::audio::{AudioId, AudioQueue};
+use self::audio_echoes::AudioEchoes;
 pub use self::counters::MediaCounters;
 use self::counters::ScreenIdentity;
 use self::late_audio::LateAudioQueue;
@@ -40,6 +43,7 @@ pub use self::lesson_share::reduce_rates_for_lesson;
 use self::pages::PageScheduler;
 use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
 use self::screen_class::ScreenClassifier;
+use self::slow_slot::AudioRateMeter;
 use self::stream::StreamQueue;
 use self::video_limit::VideoLimit;
 use crate::log::{LogWriter, build_picture_content};
@@ -79,6 +83,10 @@ pub struct MediaSender {
     /// What an earlier process showed in `scene`, until this one's first screen frame.
     restored_screen: Option<ScreenIdentity>,
     audio: AudioQueue,
+    audio_echoes: AudioEchoes,
+    audio_rate: AudioRateMeter,
+    /// Whether a slow slot had no room for the screen's newest frame.
+    has_refused_screen: bool,
     streams: Streams,
     late_audio: LateAudioQueue,
     classifier: ScreenClassifier,
@@ -116,11 +124,17 @@ impl MediaSender {
             scene: SceneId::default(),
             restored_screen: None,
             audio: AudioQueue::default(),
+            audio_echoes: AudioEchoes::default(),
+            audio_rate: AudioRateMeter::default(),
+            has_refused_screen: false,
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
             late_audio: LateAudioQueue::default(),
             classifier: ScreenClassifier::new(config.slot_rate_kbps, now),
             loss_model: LossModel::default(),
-            packet_interval: compute_packet_interval(config.slot_rate_kbps, SYMBOL_BYTES),
+            packet_interval: compute_packet_interval(
+                get_picture_rate_kbps(config.slot_rate_kbps),
+                SYMBOL_BYTES,
+            ),
             spare_share: 0.5,
             idle_repair_count: 0,
             reduced_rate: None,
@@ -188,7 +202,14 @@ impl MediaSender {
                 });
                 self.log
                     .append_record(Layer::Base, frame.capture_time, content);
-                if self.reduced_rate.is_none() {
+                self.audio_rate.record_frame(&frame);
+                if self.is_slot_slow() {
+                    let batching = self.plan_audio_batching(first_deadline + delay - now);
+                    match self.reduced_rate {
+                        Some(_) => self.audio.limit_copies(batching.copy_count),
+                        None => self.audio.batch_copies(now, batching),
+                    }
+                } else if self.reduced_rate.is_none() {
                     if self.link.echo_loss_rate > COLLISION_LOSS_RATE {
                         self.audio.add_intermediate_copies();
                     }
@@ -233,13 +254,7 @@ impl MediaSender {
                 Some(ContentClass::Still) | None => Layer::Base,
             });
         }
-        if stream == VIDEO
-            && let Some(limit) = &mut self.video_limit
-            && self.streams[VIDEO].has_reference(&header)
-            && !limit.admit_frame(now, frame.data.len(), frame.reference_distance == 0)
-        {
-            return Err(FrameError::SlotTooSlow);
-        }
+        self.admit_picture(now, stream, &header, frame.data.len())?;
         let deadline = audio_deadline + LIP_SYNC_LIMIT;
         self.streams[stream].push_frame(
             now,
@@ -274,6 +289,7 @@ impl MediaSender {
             MediaKind::Audio => (self.audio, self.late_audio) = Default::default(),
             MediaKind::Video => self.streams[VIDEO].clear(),
             MediaKind::Screen => {
+                self.has_refused_screen = false;
                 self.streams[SCREEN].clear();
                 self.pages.hide_page();
             }

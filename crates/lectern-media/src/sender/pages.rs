@@ -15,6 +15,9 @@ const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Time after a turn for which [`TURN_INTERVAL`] applies. Later intervals grow with the turn's age.
 const DENSE_TURN_DURATION: Duration = Duration::from_millis(250);
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
+/// Under this slot rate, the copies of a turn keep their share of the slot, up to this interval.
+const FULL_TURN_RATE_KBPS: u32 = 2000;
+const MAX_SLOW_TURN_INTERVAL: Duration = Duration::from_millis(250);
 /// The share of the idle packets that go to the carousel, at least.
 const CAROUSEL_SHARE: f64 = 0.35;
 /// A refresh of a page's smallest frame is this many times as fast while no station has it.
@@ -78,6 +81,7 @@ struct ShownPage {
 pub(super) struct PageScheduler {
     pub carousel: Carousel,
     pub echo_loss_rate: f64,
+    pub slot_rate_kbps: u32,
     shown: Option<ShownPage>,
     /// An uncombined burst of a page that has been replaced. Finishing it keeps a station that lacks
     /// every page fresh while pages turn faster than they can be sent.
@@ -97,6 +101,7 @@ impl PageScheduler {
         Self {
             carousel: Carousel::new(SYMBOL_BYTES),
             echo_loss_rate: 0.0,
+            slot_rate_kbps: FULL_TURN_RATE_KBPS,
             shown: None,
             previous_burst: None,
             bursts: [None; 2],
@@ -126,6 +131,11 @@ impl PageScheduler {
     /// Sends nothing until the next turn. The carousel keeps its progress.
     pub fn hide_page(&mut self) {
         (self.shown, self.previous_burst, self.bursts) = (None, None, [None; 2]);
+    }
+
+    /// Ends the burst of a page that has been replaced.
+    pub fn abandon_previous_page(&mut self) {
+        self.previous_burst = None;
     }
 
     /// Adopts the pages of `deck`, unless another page than its current one is on air. The burst
@@ -185,6 +195,8 @@ impl PageScheduler {
         };
         let excess_age = (now - shown.turn_time).saturating_sub(DENSE_TURN_DURATION);
         let interval = (TURN_INTERVAL + excess_age / 10).min(MAX_TURN_INTERVAL);
+        let stretched = interval * FULL_TURN_RATE_KBPS / self.slot_rate_kbps.max(1);
+        let interval = stretched.clamp(interval, MAX_SLOW_TURN_INTERVAL);
         shown.next_copy_time = if is_rate_reduced {
             now + MAX_TURN_INTERVAL * 2
         } else {

@@ -83,6 +83,10 @@ impl MediaSender {
     }
 
     fn plan_video(&self, now: LocalTime, jobs: &mut Jobs) {
+        let priority = match self.is_slot_slow() {
+            true => Priority::YieldingVideo,
+            false => Priority::Video,
+        };
         // Frames leave in order, so each job sends the first pending one.
         let mut first_work = None;
         for (index, frame) in self.streams[VIDEO].frames.iter().enumerate() {
@@ -100,7 +104,7 @@ impl MediaSender {
                     }),
                     deadline: Some(frame.send_deadline - VIDEO_SLACK),
                     packet_count,
-                    priority: Priority::Video,
+                    priority,
                 });
             }
         }
@@ -114,7 +118,7 @@ impl MediaSender {
             frame.content_class == Some(ContentClass::Moving)
                 && now - frame.queue_time < SCREEN_REPAIR_DURATION
         });
-        if !is_moving || !self.can_repeat_video() {
+        if !is_moving || !self.can_repeat_video() || self.is_slot_slow() {
             return;
         }
         let is_preemptive = screen.get_backlog(now, self.packet_interval) <= MAX_PREEMPTED_BACKLOG;
@@ -191,6 +195,10 @@ impl MediaSender {
         stream: usize,
         frame: &QueuedFrame,
     ) -> usize {
+        if stream == VIDEO && self.is_slot_slow() {
+            // A repair symbol is several times as large as a delta frame, so idle repair does this.
+            return 0;
+        }
         if stream == VIDEO {
             return LossModel::default()
                 .count_repair_symbols(frame.get_symbol_count(), 0.0)

@@ -10,6 +10,8 @@ use lectern_types::LocalTime;
 pub(super) enum Priority {
     Idle,
     ExtraRepair,
+    /// The camera in a slow slot.
+    YieldingVideo,
     /// The screen, and the repeat of video that may delay it a little.
     Screen,
     Video,

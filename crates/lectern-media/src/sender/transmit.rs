@@ -20,7 +20,15 @@ impl MediaSender {
     ///
     /// For [`PacketKind::File`] and [`PacketKind::Lesson`] it appends nothing, and the caller supplies the body.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
-        let audio_due_time = self.update_burst(now).unwrap_or(now);
+        let kind = self.write_packet(now, body)?;
+        if kind == PacketKind::Audio {
+            self.audio_echoes.reports.pop_front();
+        }
+        Some(kind)
+    }
+
+    fn write_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
+        let audio_due_time = (self.update_burst(now)).unwrap_or(now + self.get_audio_lead_time());
         if self
             .audio
             .write_packet(now, audio_due_time, self.get_audio_header(), body)
@@ -45,6 +53,7 @@ impl MediaSender {
             codec: Codec::OPUS,
             max_delay: self.link.estimate.get_max_delay(),
             log_epoch: self.log.epoch,
+            echo: self.audio_echoes.reports.front().copied(),
         }
     }
 
@@ -71,6 +80,7 @@ impl MediaSender {
     }
 
     fn write_work(&mut self, now: LocalTime, work: Work, body: &mut Vec<u8>) -> Option<PacketKind> {
+        let allows_full_packet = !self.is_full_packet_too_slow(now);
         let window = match work {
             Work::Frame { stream, index } => {
                 let queue = &mut self.streams[stream];
@@ -107,8 +117,12 @@ impl MediaSender {
                     .write_packet(now, self.get_audio_header(), body);
                 return is_written.then_some(PacketKind::Audio);
             }
-            Work::Idle if self.take_lesson_share(now) => return Some(PacketKind::Lesson),
-            Work::Idle if self.take_file_share(now) => return Some(PacketKind::File),
+            Work::Idle if allows_full_packet && self.take_lesson_share(now) => {
+                return Some(PacketKind::Lesson);
+            }
+            Work::Idle if allows_full_packet && self.take_file_share(now) => {
+                return Some(PacketKind::File);
+            }
             Work::Idle if self.needs_audio_for_probes() => {
                 let is_written =
                     (self.audio).write_extra_copies(now, self.get_audio_header(), body);

@@ -1,5 +1,6 @@
 //! Paces a station's packets, and learns from their echoes how many and how large they may be.
 
+mod airtime;
 mod capacity;
 mod mtu;
 mod pacer;
@@ -21,6 +22,9 @@ use crate::link::{EventRate, LinkEstimate, LinkState};
 const LOG_DURATION: Duration = Duration::from_secs(3);
 /// The usable rate is a multiple of this, so that encoders keep their settings.
 const RATE_STEP_KBPS: u32 = 125;
+/// Replaces it under [`FINE_STEP_LIMIT_KBPS`].
+const FINE_RATE_STEP_KBPS: u32 = 25;
+const FINE_STEP_LIMIT_KBPS: u32 = 750;
 /// A capacity of at least this share of the configured rate only reduces the repair.
 const MIN_FULL_RATE_PERCENT: u64 = 94;
 /// The most lost packets that one gap adds to the echo loss rate. It covers a collision with a
@@ -164,16 +168,23 @@ impl UplinkController {
         self.update_usable_rate();
     }
 
-    /// Follows a falling capacity at once, and a rising one when it has stopped rising.
+    /// Follows a falling capacity at once, and a rising one when it has stopped rising or has risen by half.
     fn update_usable_rate(&mut self) {
         let capacity_kbps = self.estimator.get_capacity_kbps();
-        let has_risen =
-            !self.estimator.is_rising && capacity_kbps > self.usable_kbps + RATE_STEP_KBPS * 3 / 2;
+        let step_kbps = match capacity_kbps < FINE_STEP_LIMIT_KBPS {
+            true => FINE_RATE_STEP_KBPS,
+            false => RATE_STEP_KBPS,
+        };
+        let min_rise_kbps = match self.estimator.is_rising {
+            true => self.usable_kbps / 2,
+            false => step_kbps * 3 / 2,
+        };
+        let has_risen = capacity_kbps > self.usable_kbps + min_rise_kbps;
         if u64::from(capacity_kbps) * 100 >= u64::from(self.configured_kbps) * MIN_FULL_RATE_PERCENT
         {
             self.usable_kbps = self.configured_kbps;
         } else if capacity_kbps < self.usable_kbps || has_risen {
-            self.usable_kbps = capacity_kbps / RATE_STEP_KBPS * RATE_STEP_KBPS;
+            self.usable_kbps = capacity_kbps / step_kbps * step_kbps;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A sender that fills its slot, behind a modem with a queue of 100 ms.
+//! A sender that fills its slot, behind a modem with a queue.
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,10 @@ struct Path {
     /// Whether the downlink fades for 200 ms in every 3 s.
     has_fades: bool,
     mtu_bytes: usize,
+    /// The modem drops a packet that would wait longer.
+    max_queue_delay: Duration,
+    /// Whether the capacity is that of a token bucket, which adds no airtime to a single packet.
+    has_token_bucket: bool,
 }
 
 const CLEAR: Path = Path {
@@ -32,6 +36,8 @@ const CLEAR: Path = Path {
     loss_rate: 0.03,
     has_fades: false,
     mtu_bytes: 1500,
+    max_queue_delay: MAX_QUEUE_DELAY,
+    has_token_bucket: false,
 };
 
 struct Link {
@@ -76,9 +82,11 @@ impl Link {
         };
         let mut bit_count = 0;
         while self.now < end_time {
-            let datagram_bytes = *[100, 320, 1390, 1410, 1410]
-                .choose(&mut self.random)
-                .unwrap();
+            let sizes = match self.controller.get_usable_rate_kbps() {
+                ..500 => [64, 64, 320, 620, 620],
+                _ => [100, 320, 1390, 1410, 1410],
+            };
+            let datagram_bytes = *sizes.choose(&mut self.random).unwrap();
             bit_count += count_bits(datagram_bytes);
             usage.max_queue_delay = usage.max_queue_delay.max(self.modem_ready_time - self.now);
             self.send_packet(path, datagram_bytes, Duration::ZERO);
@@ -106,7 +114,7 @@ impl Link {
     }
 
     fn transmit_packet(&mut self, path: Path, datagram_bytes: usize) {
-        if self.modem_ready_time - self.now > MAX_QUEUE_DELAY
+        if self.modem_ready_time - self.now > path.max_queue_delay
             || datagram_bytes + IP_UDP_HEADER_BYTES > path.mtu_bytes
         {
             return;
@@ -116,8 +124,8 @@ impl Link {
         self.modem_ready_time = self.modem_ready_time.max(self.now) + air_time;
         let delay_micros =
             1000 * path.delay_ms + self.random.random_range(0..=1000 * path.jitter_ms);
-        let arrival_ms =
-            (self.modem_ready_time + Duration::from_micros(delay_micros)).as_micros() / 1000;
+        let departure_time = self.modem_ready_time - air_time * u32::from(path.has_token_bucket);
+        let arrival_ms = (departure_time + Duration::from_micros(delay_micros)).as_micros() / 1000;
         let arrival_time =
             LocalTime::from_micros((arrival_ms / path.burst_ms + 1) * path.burst_ms * 1000);
         let previous_time = self.in_flight.back().map_or(arrival_time, |echo| echo.0);
@@ -326,5 +334,87 @@ fn slot_that_stays_very_slow_does_not_overflow_again() {
             usage.max_queue_delay < MAX_QUEUE_DELAY,
             "the queue overflowed long after the fall: seed {seed}, {slow_path:?}: {usage:?}"
         );
+    }
+}
+
+#[test]
+fn sender_follows_a_collapse_behind_any_queue_and_returns_within_2_s() {
+    for (seed, queue_ms) in (0..10).flat_map(|seed| [30, 100, 250, 500].map(|ms| (seed, ms))) {
+        for capacity_kbps in [200, 230, 300, 450, 750, 1100] {
+            let path = Path {
+                max_queue_delay: Duration::from_millis(queue_ms),
+                loss_rate: 0.0,
+                ..CLEAR
+            };
+            let slow_path = Path {
+                capacity_kbps,
+                ..path
+            };
+            let mut link = Link::start(seed, path);
+            // A deep queue delays the echoes that show it, and then takes as long to drain.
+            link.send_for(2 + queue_ms / 500, slow_path);
+            let usage = link.send_for(10 + seed, slow_path);
+            let context = format!("seed {seed}, {slow_path:?}: {usage:?}");
+            assert!(
+                usage.max_queue_delay < Duration::from_millis(90),
+                "{context}"
+            );
+            assert!(usage.rate_kbps > capacity_kbps * 8 / 10, "{context}");
+            link.send_for(2, path);
+            let usable_kbps = link.controller.get_usable_rate_kbps();
+            assert!(usable_kbps >= 1250, "{context}, then {usable_kbps} kbit/s");
+        }
+    }
+}
+
+#[test]
+fn token_bucket_is_not_taken_for_a_returned_capacity_twice() {
+    for (seed, capacity_kbps) in (0..10).flat_map(|seed| [300, 750, 2000].map(|kbps| (seed, kbps)))
+    {
+        let slow_path = Path {
+            capacity_kbps,
+            has_token_bucket: true,
+            ..CLEAR
+        };
+        let mut link = Link::start(seed, CLEAR);
+        link.send_for(2, slow_path);
+        let rates_kbps = Vec::from_iter((0..60).map(|_| link.send_for(1, slow_path).rate_kbps));
+        let overflows = rates_kbps
+            .iter()
+            .filter(|&&rate| rate > capacity_kbps * 4 / 3);
+        // One overflow may straddle two seconds.
+        assert!(overflows.count() <= 2, "seed {seed}: {rates_kbps:?}");
+    }
+}
+
+/// Returns the lowest usable rate while only audio is sent on `path`, after a start on a clear one.
+fn measure_audio_only_rate_kbps(seed: u64, path: Path) -> u32 {
+    let mut link = Link::start(seed, CLEAR);
+    let rates_kbps = (0..6000).map(|index| {
+        let datagram_bytes = if index % 3 == 0 { 64 } else { 340 };
+        link.send_packet(path, datagram_bytes, Duration::from_micros(6700));
+        link.controller.get_usable_rate_kbps()
+    });
+    rates_kbps.min().unwrap()
+}
+
+#[test]
+fn sender_that_builds_no_queue_sees_a_slow_slot_and_no_other_path_as_one() {
+    for seed in 0..10 {
+        let slow_path = Path {
+            capacity_kbps: 800,
+            ..CLEAR
+        };
+        let rate_kbps = measure_audio_only_rate_kbps(seed, slow_path);
+        assert!((500..=800).contains(&rate_kbps), "seed {seed}: {rate_kbps}");
+        for (jitter_ms, burst_ms) in [(2, 1), (5, 1), (10, 1), (30, 1), (2, 10), (2, 100)] {
+            let path = Path {
+                jitter_ms,
+                burst_ms,
+                ..CLEAR
+            };
+            let rate_kbps = measure_audio_only_rate_kbps(seed, path);
+            assert_eq!(rate_kbps, 5000, "seed {seed}, {path:?}");
+        }
     }
 }

@@ -77,14 +77,26 @@ fn playout_is_paced_under_jitter() {
 
 #[test]
 fn first_audio_under_jitter_survives_late_batches() {
-    let mut setup = create_setup(Profile::Clear, 5 * SECOND);
-    setup.channel.jitter_ms = 30.0;
-    let transmission = setup.transmit_frames(create_audio(4 * SECOND));
-    let reception = transmission.receive_frames(ReceiverSetup {
-        is_batching: true,
-        ..ReceiverSetup::default()
-    });
-    assert_eq!(reception.outputs[Audio as usize].len(), 400);
+    let list_lost_frames = |seed: Option<u64>| {
+        let mut setup = create_setup(Profile::Clear, 5 * SECOND);
+        (setup.seed, setup.channel.jitter_ms) = (seed.unwrap_or(setup.seed), 30.0);
+        let transmission = setup.transmit_frames(create_audio(4 * SECOND));
+        let reception = transmission.receive_frames(ReceiverSetup {
+            is_batching: true,
+            ..ReceiverSetup::default()
+        });
+        let losses = reception.get_losses(Audio, 0..4 * SECOND);
+        Vec::from_iter((0..400).filter(|&index| losses[index]))
+    };
+    assert_eq!(list_lost_frames(None), [0; 0]);
+    for seed in 0..200 {
+        // The first three frames may expire in the 40 ms in which a receiver rules out a backlog.
+        let lost_indices = list_lost_frames(Some(seed));
+        assert!(
+            lost_indices.iter().all(|&index| index < 3),
+            "seed {seed}: {lost_indices:?}"
+        );
+    }
 }
 
 /// Returns the frames that a receiver loses on a clear channel if it stalls for `pause_ms`.

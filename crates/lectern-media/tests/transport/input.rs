@@ -26,7 +26,7 @@ pub fn create_frame(byte_count: usize, reference_distance: u16) -> InputFrame {
 #[test]
 fn frames_outside_the_size_limits_are_refused() {
     for (kind, limit_bytes) in [
-        (Audio, 1377),
+        (Audio, 1369),
         (Video, MAX_FRAME_BYTES),
         (Screen, MAX_FRAME_BYTES),
     ] {

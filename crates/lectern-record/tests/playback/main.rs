@@ -32,6 +32,7 @@ const GRANT: GrantId = GrantId {
     nonce: 1,
 };
 const RATES: MediaRates = MediaRates {
+    audio_kbps: 64,
     video_kbps: 1500,
     screen_kbps: 2000,
 };

@@ -6,9 +6,11 @@ use bytes::BufMut;
 use lectern_types::FrameIndex;
 
 use super::Codec;
-use crate::field::{write_block, write_signed_varint, write_varint};
+use crate::field::{write_block, write_field, write_signed_varint, write_varint};
 use crate::lesson::{LogPosition, MAX_LOG_BYTES};
-use crate::{MAX_BODY_BYTES, ParseError, Reader};
+use crate::{MAX_BODY_BYTES, ParseError, Reader, WireTime};
+
+const ECHO_FIELD: u8 = 1;
 
 /// In the first entry: the index, the timestamp, and the longest age, log offset and length.
 const MAX_ENTRY_HEADER_BYTES: usize = 4 + 4 + 8 + 8 + 2;
@@ -26,11 +28,22 @@ pub struct AudioHeader {
     pub max_delay: Duration,
     /// The epoch of the base log that has the entries' records.
     pub log_epoch: u16,
+    /// The echo of an earlier audio packet.
+    pub echo: Option<EchoReport>,
+}
+
+/// When an audio packet came back to its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EchoReport {
+    /// The low 16 bits of the packet's sequence number.
+    pub sequence: u16,
+    /// On the clock of the packet header's send time.
+    pub arrival_time: WireTime,
 }
 
 impl AudioHeader {
     /// The most bytes that [`Self::write`] appends.
-    pub const MAX_ENCODED_BYTES: usize = 8;
+    pub const MAX_ENCODED_BYTES: usize = 16;
 
     /// Reads the start of a body.
     #[inline]
@@ -38,11 +51,20 @@ impl AudioHeader {
         let codec = Codec(reader.read_u8()?);
         let max_delay = Duration::from_millis(reader.read_u16()?.into());
         let log_epoch = LogPosition::read_epoch(reader)?;
-        let _unknown_fields = reader.read_block()?;
+        let (mut fields, mut echo) = (reader.read_block()?, None);
+        while let Some((field_type, mut value)) = fields.read_field()? {
+            if field_type == ECHO_FIELD {
+                echo = Some(EchoReport {
+                    sequence: value.read_u16()?,
+                    arrival_time: WireTime(value.read_u32()?),
+                });
+            }
+        }
         Ok(Self {
             codec,
             max_delay,
             log_epoch,
+            echo,
         })
     }
 
@@ -52,7 +74,14 @@ impl AudioHeader {
         body.put_u8(self.codec.0);
         body.put_u16(delay_ms.try_into().unwrap_or(u16::MAX));
         write_varint(body, self.log_epoch.into());
-        write_block(body, |_fields| {});
+        write_block(body, |fields| {
+            if let Some(echo) = self.echo {
+                write_field(fields, ECHO_FIELD, |value| {
+                    value.put_u16(echo.sequence);
+                    value.put_u32(echo.arrival_time.0);
+                });
+            }
+        });
     }
 }
 

@@ -9,7 +9,7 @@ mod symbol;
 #[cfg(test)]
 mod tests;
 
-pub use audio::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
+pub use audio::{AudioEntry, AudioHeader, EchoReport, MAX_AUDIO_FRAME_BYTES};
 pub use codec::Codec;
 pub use frame::{Fragment, FrameHeader};
 pub use object::{MAX_OBJECT_BYTES, ObjectHeader, ObjectId};
