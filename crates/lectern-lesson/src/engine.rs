@@ -163,7 +163,7 @@ impl<S: LessonStorage> LessonEngine<S> {
                 turn.is_own = true;
             }
             if is_new {
-                turn.end_unix_ms = unix_ms.max(turn.start_unix_ms);
+                (turn.start_unix_ms, turn.end_unix_ms) = (turn.start_unix_ms.min(unix_ms), unix_ms);
             }
             is_own = turn.is_own;
             !is_held

@@ -13,6 +13,9 @@ use crate::Duty;
 /// channel's delay to each other's times for ever.
 const CATALOG_TOLERANCE_MS: u64 = 5000;
 
+/// A clock that was set back by less than this still orders turns well enough.
+const MAX_CLOCK_STEP_MS: i64 = 60_000;
+
 /// A set of offsets in a log.
 pub type RangeSet = rangemap::RangeSet<u64>;
 
@@ -112,6 +115,12 @@ impl TurnState {
         (self.logs.iter()).all(|log| log.is_final && log.get_missing_bytes() == 0)
     }
 
+    /// Returns whether the turn was dated before this station's clock was set back, so that its age
+    /// is unknown.
+    pub(crate) fn is_in_future(&self, unix_ms: i64) -> bool {
+        self.end_unix_ms > unix_ms.saturating_add(MAX_CLOCK_STEP_MS)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.logs.iter().all(|log| log.held.is_empty())
     }
@@ -151,16 +160,18 @@ impl TurnState {
         let previous_key = get_key(self);
         let [start_unix_ms, end_unix_ms] =
             [summary.start_age_s, summary.end_age_s].map(|age_s| unix_ms - 1000 * i64::from(age_s));
-        if end_unix_ms
-            > self
-                .end_unix_ms
-                .saturating_add_unsigned(CATALOG_TOLERANCE_MS)
+        if self.is_in_future(unix_ms)
+            || end_unix_ms
+                > self
+                    .end_unix_ms
+                    .saturating_add_unsigned(CATALOG_TOLERANCE_MS)
         {
             self.end_unix_ms = end_unix_ms;
         }
         if start_unix_ms.saturating_add_unsigned(CATALOG_TOLERANCE_MS) < self.start_unix_ms {
             self.start_unix_ms = start_unix_ms;
         }
+        self.start_unix_ms = self.start_unix_ms.min(self.end_unix_ms);
         self.seminar_id = self.seminar_id.or(summary.seminar_id);
         if summary.is_final && !self.logs[0].is_final {
             self.set_final_lengths(summary.log_bytes);

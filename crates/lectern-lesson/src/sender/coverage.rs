@@ -37,7 +37,7 @@ impl<'a> Coverage<'a> {
     ) -> Self {
         let oldest_end_ms = unix_ms - REPLAY_DURATION_MS;
         let mut turns: Vec<_> = turns
-            .filter(|turn| turn.end_unix_ms >= oldest_end_ms)
+            .filter(|turn| turn.end_unix_ms >= oldest_end_ms && !turn.is_in_future(unix_ms))
             .collect();
         // Running turns keep their order, so that their window stays valid.
         turns.sort_by_key(|turn| Reverse(turn.end_unix_ms.min(unix_ms - 15_000)));

@@ -1,11 +1,11 @@
 //! Power cuts, failing and damaged disks, and gaps that nobody repairs any more.
 
-use lectern_lesson::{LessonStorage, RepairScope};
+use lectern_lesson::{LessonStorage, RepairScope, TurnState};
 use lectern_types::{Layer, LogChunk};
 use lectern_wire::lesson::record::Record;
 
 use crate::lesson::{Entry, TurnPlan, convert_time};
-use crate::network::{Network, plan_turn};
+use crate::network::{Network, UNIX_MS_AT_ORIGIN, plan_turn};
 use crate::repair::start_lecture;
 
 /// Changes one stored byte of the camera's record from `time_s` at the station `index`.
@@ -235,4 +235,29 @@ fn record_that_contradicts_held_bytes_is_not_held() {
             .iter()
             .eq([&entry.range])
     );
+}
+
+#[test]
+fn turn_from_before_the_clock_was_set_back_is_not_taken_for_the_latest() {
+    let mut network = Network::new(12, &[plan_turn(0..60), plan_turn(0..200)], 2);
+    let old_id = network.lesson.turns[1];
+    let later_entries = (network.lesson.entries).extract_if(.., |entry| entry.log.turn == old_id);
+    let mut old_turn = TurnState::new(old_id, UNIX_MS_AT_ORIGIN + 86_400_000);
+    old_turn.seminar_id = Some(2);
+    for entry in later_entries.collect::<Vec<_>>() {
+        let bytes = network.lesson.get_bytes(entry.log, &entry.range);
+        let storage = network.stations[0].engine.get_storage_mut();
+        storage
+            .write_log(entry.log, entry.range.start, &bytes)
+            .unwrap();
+        old_turn.logs[entry.log.layer as usize]
+            .held
+            .insert(entry.range);
+    }
+    network.stations[0].engine.restore_turn(old_turn);
+    network.stations[0].repair = Some((RepairScope::Seminar, 1000));
+    network.add_outage(1, 20..30);
+    network.run_until(30);
+    network.wait_until_repaired(1, &Layer::ALL, 15.0);
+    assert!(network.stations[1].engine.get_turn(old_id).is_none());
 }
