@@ -92,6 +92,7 @@ pub fn build_ideal_run() -> Records {
         channel_delay: 270 * MILLISECOND,
         playout_delay: 400 * MILLISECOND,
         is_simulated: true,
+        ..Default::default()
     };
     records.add_runner_event(0.0, RunnerEvent::Start(info));
     records.add_runner_event(30.0, RunnerEvent::End);

@@ -165,12 +165,23 @@ impl Duties {
         }
     }
 
-    pub fn get_status<S: LessonStorage>(
+    pub fn update_status<S: LessonStorage>(
         &mut self,
         unix_ms: i64,
-        logs: &Logs<S>,
+        logs: &mut Logs<S>,
         is_repairer: bool,
     ) -> RepairStatus {
+        if self.start_unix_ms.is_none() {
+            // A turn that ends in the future shows that the clock was set back, so its age is unknown.
+            let turns = logs
+                .iter_turns()
+                .filter(|turn| turn.is_own && turn.end_unix_ms > unix_ms + START_DELAY_MS);
+            for id in Vec::from_iter(turns.map(|turn| turn.id)) {
+                logs.update_turn(id, |turn| {
+                    std::mem::replace(&mut turn.duty, Duty::Done) != Duty::Done
+                });
+            }
+        }
         let is_starting = unix_ms < *self.start_unix_ms.get_or_insert(unix_ms) + START_DELAY_MS;
         let mut status = RepairStatus {
             is_repairer,
@@ -233,10 +244,7 @@ impl Duties {
             }
             _ => return None,
         };
-        // A turn that ends in the future shows that the clock was set back, so its age is unknown.
-        if !(turn.end_unix_ms - MIN_OWN_TURN_MS..turn.end_unix_ms + REPLAY_DURATION_MS)
-            .contains(&unix_ms)
-        {
+        if unix_ms > turn.end_unix_ms + REPLAY_DURATION_MS {
             return None;
         }
         let seminar_turns = (logs.iter_turns())

@@ -256,7 +256,7 @@ impl<S: LessonStorage> LessonEngine<S> {
     pub fn update_repair_status(&mut self, now: LocalTime) -> RepairStatus {
         self.decoder.verifier.review_fragments(now, &mut self.logs);
         let unix_ms = self.settings.get_unix_ms(now);
-        (self.duties).get_status(unix_ms, &self.logs, self.settings.is_repairer)
+        (self.duties).update_status(unix_ms, &mut self.logs, self.settings.is_repairer)
     }
 
     /// Returns the turns that this station repairs in a slot that it holds.

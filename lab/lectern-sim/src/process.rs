@@ -159,10 +159,13 @@ impl Process {
     }
 
     /// Starts to record the lesson on `disk`.
-    pub fn open_lesson(&mut self, disk: LessonDisk) {
+    pub fn open_lesson(&mut self, disk: LessonDisk, is_repairer: bool) {
         let unix_ms = self.disk.read_unix_ms(self.time);
         let origin_ms = unix_ms - self.get_local_time().as_micros() / 1000;
-        let settings = EngineSettings::new(self.media_seed, origin_ms);
+        let settings = EngineSettings {
+            is_repairer,
+            ..EngineSettings::new(self.media_seed, origin_ms)
+        };
         self.station.enable_lesson();
         self.lesson = Some(ProcessLesson::open(
             self.time,

@@ -406,7 +406,8 @@ impl<'a> Simulation<'a> {
         self.log_event(RunnerEvent::MountDisk(id.station, setup.disk));
         process.mount_disk(disks.state, self.host_clocks[index], setup)?;
         if self.scenario.stations.is_recording {
-            process.open_lesson(disks.lesson);
+            let is_repairer = self.scenario.stations.repairer.contains(&index);
+            process.open_lesson(disks.lesson, is_repairer);
         }
         process.files = (self.file_observers.get(index))
             .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))

@@ -239,6 +239,10 @@ pub struct RunInfo {
     pub playout_delay: Micros,
     /// Whether the run was in virtual time. Any other run must have observer logs.
     pub is_simulated: bool,
+    /// Whether the stations store and repair the lesson.
+    pub is_recording: bool,
+    /// The stations that send repair in a free slot.
+    pub repairers: Vec<StationIndex>,
 }
 
 impl Scenario {
@@ -252,6 +256,10 @@ impl Scenario {
             channel_delay: (self.channel.delay_ms * MILLISECOND as f64) as Micros,
             playout_delay: Micros::from(self.stations.playout_delay_ms) * MILLISECOND,
             is_simulated,
+            is_recording: self.stations.is_recording,
+            repairers: (self.stations.repairer.iter())
+                .map(|&index| index as StationIndex)
+                .collect(),
         }
     }
 }

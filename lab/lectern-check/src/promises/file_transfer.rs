@@ -84,10 +84,14 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> [Metric; 3] {
     measure_transfers(truth, &transfers)
 }
 
-/// Returns the instants at which the process has a file left to send and no floor request.
+/// Returns the instants at which the process has a file or repair left to send, and no floor request.
 pub fn find_file_only_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let process = &truth.run.processes[index];
-    &find_pending_times(truth, index).clip(&process.lifetime) - &process.find_floor_request_times()
+    let times = TimeSet::from_iter([
+        find_pending_times(truth, index),
+        process.repair_times.clone(),
+    ]);
+    &times.clip(&process.lifetime) - &process.find_floor_request_times()
 }
 
 /// Charges the process's file packets on the bus to its files: first the passes, then the repeats.
@@ -186,7 +190,7 @@ fn check_giving_way(truth: &Truth, findings: &mut Findings) {
                 is_met,
                 || {
                     format!(
-                        "From {}, all slots were held and {} kept its slot for a file.",
+                        "From {}, all slots were held and {} kept its slot for a file or repair.",
                         format_span(&span),
                         truth.describe_grant(grant)
                     )

@@ -13,6 +13,7 @@ mod link;
 mod nonces;
 mod placeholder;
 mod playout;
+mod repair;
 mod resumption;
 mod role;
 mod run;

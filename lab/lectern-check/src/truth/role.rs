@@ -98,9 +98,9 @@ impl GrantPeriod {
             }
             _ => None,
         });
-        // A grant that serves only files releases itself.
+        // A grant that serves only files or repair releases itself.
         let is_file_only = role != Role::Presenter
-            && process.has_sent_file(reported.end)
+            && process.has_sent_file_or_repair(reported.end)
             && reported.end < process.lifetime.end
             && process
                 .build_floor_requests()

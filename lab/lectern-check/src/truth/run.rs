@@ -71,6 +71,8 @@ pub struct Process {
     /// When it began to shut down, which `commands` lists as a release.
     pub shutdown_time: Option<Micros>,
     pub pauses: TimeSet,
+    /// When it may hold a slot for the lesson's repair: as a repairer, or for a turn on its disk.
+    pub repair_times: TimeSet,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
     pub page_turns: Vec<PageTurn>,
@@ -160,6 +162,7 @@ impl Run {
                 run.apply_event(record.time - origin, record.event);
             }
         }
+        run.add_repair_times();
         Ok(run)
     }
 
@@ -427,6 +430,7 @@ impl Process {
             disk: None,
             shutdown_time: None,
             pauses: TimeSet::default(),
+            repair_times: TimeSet::default(),
             commands: Vec::new(),
             screen_settings: Timeline::default(),
             page_turns: Vec::new(),
@@ -440,9 +444,9 @@ impl Process {
         self.lifetime.end = self.lifetime.end.min(time);
     }
 
-    /// Returns whether its user ever asked it to transmit.
+    /// Returns whether its user ever asked it to transmit, or it may send repair.
     pub fn is_sender(&self) -> bool {
-        self.find_first_use_time().is_some()
+        self.find_first_use_time().is_some() || self.repair_times.iter().next().is_some()
     }
 
     /// Returns when its user first used the channel.
@@ -460,12 +464,13 @@ impl Process {
         entry.map(|entry| entry.submit_time)
     }
 
-    /// Returns whether its user has sent a file by `time`.
-    pub fn has_sent_file(&self, time: Micros) -> bool {
+    /// Returns whether its user has sent a file by `time`, or it could send repair by then.
+    pub fn has_sent_file_or_repair(&self, time: Micros) -> bool {
         let mut commands = self.commands.iter();
-        commands.any(|entry| {
-            matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time
-        })
+        self.repair_times.iter().any(|span| span.start <= time)
+            || commands.any(|entry| {
+                matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time
+            })
     }
 
     /// Returns the sources of the user's floor request, which lasts until the user releases it.

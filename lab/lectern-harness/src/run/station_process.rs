@@ -82,6 +82,9 @@ impl StationProcess {
         if let Some(directory) = disks.get_recording_directory(station_index) {
             command.arg("--record").arg(directory);
         }
+        if scenario.stations.repairer.contains(&station_index) {
+            command.arg("--repair");
+        }
         disks.prepare_state(station_index, setup.disk)?;
         command
             .arg("--state-directory")

@@ -7,6 +7,8 @@ use super::generator::Generator;
 
 /// The share of the scenarios in which the stations record.
 const RECORDING_PROBABILITY: f64 = 0.3;
+/// The share of those that have up to three repairers.
+const REPAIRER_PROBABILITY: f64 = 0.4;
 /// The share of those that have a long outage.
 const LONG_OUTAGE_PROBABILITY: f64 = 0.4;
 
@@ -16,6 +18,10 @@ pub(super) fn add_lesson(generator: &mut Generator) {
         return;
     }
     generator.scenario.stations.is_recording = true;
+    if generator.rng.random_bool(REPAIRER_PROBABILITY) {
+        generator.scenario.stations.repairer =
+            generator.draw_stations().iter().copied().take(3).collect();
+    }
     if !generator.rng.random_bool(LONG_OUTAGE_PROBABILITY) {
         return;
     }

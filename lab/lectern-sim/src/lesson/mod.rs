@@ -14,10 +14,13 @@ pub(crate) use self::disk::LessonDisk;
 
 /// A kill loses what became held since the last commit.
 const COMMIT_INTERVAL: Micros = 500 * MILLISECOND;
+/// How often the station is told whether it has repair to send.
+const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
 
 pub(crate) struct ProcessLesson {
     engine: LessonEngine<LessonDisk>,
     commit_time: Micros,
+    status_time: Micros,
 }
 
 impl ProcessLesson {
@@ -40,6 +43,7 @@ impl ProcessLesson {
         Self {
             engine,
             commit_time: time + COMMIT_INTERVAL,
+            status_time: time,
         }
     }
 
@@ -63,6 +67,10 @@ impl ProcessLesson {
         }
         while let Some(change) = self.engine.poll_change() {
             log.record_lesson_range(time, change.log, change.range);
+        }
+        if time >= self.status_time {
+            self.status_time = time + STATUS_INTERVAL;
+            station.set_repair_pending(now, self.engine.update_repair_status(now).is_pending);
         }
         if let Some(demand) = station.get_repair_demand() {
             let scope = self.engine.get_scope(now, demand.is_presenter);

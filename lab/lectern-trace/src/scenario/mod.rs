@@ -82,6 +82,9 @@ pub struct StationSettings {
     /// Whether every station of a real-process run records the seminar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_recording: bool,
+    /// The stations that send repair in a free slot.
+    #[serde(skip_serializing_if = "<[usize]>::is_empty")]
+    pub repairer: StationSet,
     /// The stations that have no uplink.
     #[serde(skip_serializing_if = "<[usize]>::is_empty")]
     pub receive_only: StationSet,
@@ -99,6 +102,7 @@ impl Default for StationSettings {
             codec: CodecChoice::Auto,
             transcoding_station: None,
             is_recording: false,
+            repairer: StationSet::default(),
             receive_only: StationSet::default(),
             name_bytes: None,
         }

@@ -53,6 +53,7 @@ const STATION_KEYS: &[&str] = &[
     "codec",
     "transcoding_station",
     "is_recording",
+    "repairer",
     "receive_only",
     "name_bytes",
 ];
@@ -210,6 +211,22 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
     table.read_into("receive_only", &mut settings.receive_only, |field| {
         parse_stations(field, station_count)
     })?;
+    let repairer = table.read_optional("repairer", |field| {
+        let stations = parse_stations(field, station_count)?;
+        if !settings.is_recording {
+            return Err(field.build_error("a repairer needs stations.is_recording = true"));
+        }
+        if stations
+            .iter()
+            .any(|&index| settings.is_receive_only(index))
+        {
+            return Err(field.build_error(
+                "a repairer needs an uplink, so it cannot be in stations.receive_only",
+            ));
+        }
+        Ok(stations)
+    })?;
+    settings.repairer = repairer.unwrap_or_default();
     settings.transcoding_station = table.read_optional("transcoding_station", |field| {
         field.to_integer(0..=station_count - 1)
     })?;
