@@ -239,3 +239,18 @@ fn audio_from_before_its_user_unmuted_violates_the_promise() {
         "captured before its user asked to be heard",
     );
 }
+
+#[test]
+fn only_a_repairer_or_a_recording_speaker_may_transmit_without_a_request() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 30
+        station_count = 3
+        channel.profile = "clear"
+        stations.is_recording = true
+        stations.repairer = 1
+        event = [{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }]"#,
+    );
+    records.get_run_info().repairers = vec![2];
+    records.assert_violation("silent_receivers", "had not asked for the floor");
+}

@@ -49,7 +49,8 @@ impl Network {
     }
 
     fn start_stations(is_recorded: bool) -> Self {
-        let now = LocalTime::default();
+        // A station's clock has an arbitrary origin.
+        let now = LocalTime::from_micros(if is_recorded { -3_600_000_000 } else { 0 });
         let mut network = Self {
             now,
             stations: [0, 1]

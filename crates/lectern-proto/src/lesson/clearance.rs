@@ -79,7 +79,7 @@ impl ClearanceTracker {
     ) {
         if self.turns.last().is_none_or(|turn| turn.id != id) {
             if self.turns.is_empty() {
-                self.echo = (now, chair);
+                (self.echo, self.next_time) = ((now, chair), now);
             }
             self.turns.push(OwnTurn {
                 id,
