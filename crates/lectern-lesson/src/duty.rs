@@ -159,6 +159,8 @@ impl Duties {
                 turn.needs_confirmation = false;
                 if command == LessonCommand::DeliverKept {
                     turn.owe_own_turn(unix_ms);
+                } else {
+                    turn.discard_count += 1;
                 }
                 true
             });

@@ -81,6 +81,8 @@ pub struct TurnState {
     pub duty: Duty,
     /// Whether only the user may clear the withheld bytes of an own turn.
     pub needs_confirmation: bool,
+    /// The number of times that the user has discarded bytes of an own turn. No file may keep them.
+    pub discard_count: u32,
     /// The time of the first record on this station's clock, to a few seconds.
     pub start_unix_ms: i64,
     /// The time of the last record so far.
@@ -99,6 +101,7 @@ impl TurnState {
             has_presenter: false,
             duty: Duty::None,
             needs_confirmation: false,
+            discard_count: 0,
             start_unix_ms: unix_ms,
             end_unix_ms: unix_ms,
             logs: Default::default(),

@@ -29,6 +29,12 @@ pub enum StationError {
     /// An SDP file requires an RTP output.
     #[error("this station was started without --rtp-output")]
     NoRtpOutput,
+    /// The command requires a recording.
+    #[error("this station was started without --record")]
+    NotRecording,
+    /// The command does not fit the station's current state.
+    #[error("{0}")]
+    Inapplicable(&'static str),
     /// The station is shutting down.
     #[error("this station is shutting down")]
     Stopping,

@@ -61,7 +61,7 @@ export class SessionPanel {
       const speaker = session.speakers.find(({ grant }) => grant === slot.grant);
       const outageMs = speaker ? getOutageDuration(session, speaker) : null;
       const name = slot.holder ?? (slot.state === "free" ? "Free" : "Unknown");
-      if (slot.sending_file) return [slot.state, name, ", sending a file"];
+      if (slot.sending_file) return [slot.state, name, ", sending a file or repair"];
       return [slot.state, name, outageMs === null ? "" : `, no signal for ${formatDuration(outageMs)}`];
     });
     renderList("#slots", slotLabels, ([className, name, outage]) =>

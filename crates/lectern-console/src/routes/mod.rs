@@ -7,6 +7,7 @@ mod events;
 pub(crate) mod files;
 mod floor;
 mod handout;
+mod lesson;
 mod playout;
 mod polls;
 mod presenter;
@@ -27,6 +28,7 @@ pub(crate) fn list_routes() -> Routes {
         files::list_routes(),
         floor::list_routes(),
         handout::list_routes(),
+        lesson::list_routes(),
         playout::list_routes(),
         polls::list_routes(),
         presenter::list_routes(),

@@ -143,6 +143,7 @@ fn apply_entry(options: &mut StationOptions, key: &str, value: Value) -> Result<
         Value::String(text) => text,
         Value::Integer(number) => number.to_string(),
         Value::Float(number) => number.to_string(),
+        Value::Boolean(is_set) if key == "repair" => is_set.to_string(),
         other => bail!("expected a string or a number, found {}", other.type_str()),
     };
     let option_name = key.replace('_', "-");

@@ -113,6 +113,9 @@ pub struct StationOptions {
     /// Directory in which to record the seminar
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,
+    /// Send repair in a free slot, and replay the last 24 hours; requires --record and --uplink
+    #[arg(long, value_name = "BOOLEAN", num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = "Media")]
+    pub repair: Option<bool>,
     /// Directory that keeps an uploaded deck and its page through a restart, and the copies of files that are being sent [default: $STATE_DIRECTORY, or ~/.local/state/lectern]
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub state_directory: Option<PathBuf>,

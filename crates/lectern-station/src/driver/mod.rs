@@ -134,7 +134,11 @@ impl Driver {
         );
         self.deliver_events();
         if let Some(lesson) = &self.lesson {
-            lesson.supply_repair_packets(&mut self.station);
+            lesson.supply_repair_packets(
+                self.clock.read_time(),
+                &mut self.station,
+                self.is_stopping,
+            );
         }
         if self
             .link

@@ -27,6 +27,11 @@ pub(crate) fn build_driver(
     extensions: Extensions,
 ) -> Result<(StationInfo, Driver)> {
     let config = build_protocol_config(options)?;
+    let is_repairer = options.repair == Some(true);
+    if is_repairer && (options.record.is_none() || options.uplink.is_none()) {
+        let error = anyhow::anyhow!("--repair requires --record and --uplink");
+        return Err(options.locate_error(&["repair"], error));
+    }
     let clock = Clock::starting_at(
         read_host_clock(),
         options.clock_drift_ppm.unwrap_or(0.0),
@@ -68,7 +73,7 @@ pub(crate) fn build_driver(
             transcoders.requests.waker.clone(),
             extensions.event_sink.is_some(),
         );
-        LessonService::start(directory, clock, waker, is_traced)
+        LessonService::start(directory, clock, waker, is_traced, is_repairer)
             .map_err(|error| options.locate_error(&["record"], error))
     });
     let mut station = Station::new(config, now, draw_random_bytes()?);

@@ -33,6 +33,9 @@ pub(super) struct Exchange {
     /// What became held and when, if the station has a trace.
     pub held_ranges: Vec<(Micros, LogId, Range<u64>)>,
     pub progress: LessonProgress,
+    /// The user's commands so far, and those whose effect the lesson thread has committed.
+    pub submitted_command_count: u64,
+    pub committed_command_count: u64,
     pub is_closed: bool,
     /// Whether the thread sleeps until it is notified. A busy one polls, which saves the driver system calls.
     is_waiting: bool,

@@ -4,6 +4,7 @@
 //! thread, which runs the engine on the [disk](storage) and returns repair packets. The recorder's
 //! thread makes the logs durable and writes the Matroska files. The driver waits for neither.
 
+mod commands;
 mod exchange;
 mod progress;
 mod storage;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use lectern_proto::Station;
 use lectern_record::{Recorder, RecordingStatus};
-use lectern_types::{ChunkOrigin, LessonInput};
+use lectern_types::{ChunkOrigin, LessonInput, LocalTime};
 use nix::sys::eventfd::EventFd;
 
 use self::exchange::SharedExchange;
@@ -44,6 +45,7 @@ impl LessonService {
         clock: Clock,
         waker: Arc<EventFd>,
         is_traced: bool,
+        is_repairer: bool,
     ) -> Result<Self> {
         let recorder = Recorder::start(directory)?;
         let exchange = SharedExchange::default();
@@ -53,6 +55,7 @@ impl LessonService {
             clock,
             waker,
             is_traced,
+            is_repairer,
         };
         let (exit_sender, exit_receiver) = sync_channel(0);
         let run_thread = move || {
@@ -68,9 +71,10 @@ impl LessonService {
         })
     }
 
-    /// Gives `station` the repair packets that are ready.
-    pub fn supply_repair_packets(&self, station: &mut Station) {
+    /// Gives `station` the repair packets that are ready, and unless it `is_stopping`, has it take a slot for them.
+    pub fn supply_repair_packets(&self, now: LocalTime, station: &mut Station, is_stopping: bool) {
         let mut exchange = self.exchange.lock();
+        station.set_repair_pending(now, exchange.progress.repair.is_pending && !is_stopping);
         (exchange.repair_bodies.drain(..)).for_each(|body| station.push_repair_packet(body));
         exchange.repair_demand = station.get_repair_demand();
     }

@@ -1,7 +1,7 @@
 //! What a station lacks of the newest seminar, and how far its repair is.
 
 use lectern_lesson::{EngineStatistics, SYMBOL_BYTES, TurnState};
-use lectern_types::Layer;
+use lectern_types::{Layer, RepairStatus};
 use serde::{Deserialize, Serialize};
 
 /// The sizes of the gaps in the logs of each layer.
@@ -28,6 +28,8 @@ pub struct LessonProgress {
     pub repair_read_bytes: u64,
     /// The repair packets that the station has built since then.
     pub sent_repair_packet_count: u64,
+    /// What the station keeps or owes.
+    pub repair: RepairStatus,
 }
 
 /// Derives the [`LessonProgress`] of one engine.
@@ -90,6 +92,7 @@ impl ProgressMeter {
             repair_read_bytes: self.initial.repair_read_bytes + statistics.read_bytes,
             sent_repair_packet_count: self.initial.sent_repair_packet_count
                 + statistics.sent_packet_count,
+            repair: RepairStatus::default(),
         }
     }
 }

@@ -90,6 +90,7 @@ pub(super) fn convert_to_turn_state(id: TurnId, state: LogState, unix_ms: i64) -
     let mut turn = serde_json::from_value(state.repair).unwrap_or_else(|_| {
         // Nothing says which bytes were on air, so none is sent.
         let mut turn = TurnState::new(id, unix_ms);
+        turn.needs_confirmation = true;
         for (log, held) in turn.logs.iter_mut().zip(&state.held) {
             log.length = held.last().map_or(0, |range| range.end);
             log.withheld = held.clone();

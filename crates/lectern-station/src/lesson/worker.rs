@@ -11,7 +11,7 @@ use lectern_types::{Layer, LessonInput, TurnId};
 use nix::sys::eventfd::EventFd;
 
 use super::exchange::SharedExchange;
-use super::progress::ProgressMeter;
+use super::progress::{LessonProgress, ProgressMeter};
 use super::storage::{DiskStorage, convert_to_turn_state};
 use crate::clock::{Clock, MILLISECOND, read_host_clock, read_wall_clock};
 use crate::draw_random_bytes;
@@ -36,6 +36,7 @@ pub(super) struct Context {
     pub clock: Clock,
     pub waker: Arc<EventFd>,
     pub is_traced: bool,
+    pub is_repairer: bool,
 }
 
 impl Context {
@@ -50,6 +51,7 @@ impl Context {
                         .reopen_logs("the lesson's repair failed, and starts again");
                     sleep(RESTART_DELAY);
                 }
+                self.exchange.lock().progress.repair.is_pending = false;
                 // Opening the logs would create their directory under the mount point of a removed disk.
                 self.exchange.wait_for_work(Duration::MAX);
             }
@@ -66,6 +68,8 @@ struct Worker<'a> {
     engine: LessonEngine<DiskStorage>,
     meter: ProgressMeter,
     commit_time: Instant,
+    /// The commands that were handled since the last commit.
+    command_count: u64,
 }
 
 impl<'a> Worker<'a> {
@@ -74,7 +78,10 @@ impl<'a> Worker<'a> {
         let seed = draw_random_bytes().map_or(read_wall_clock() as u64, u64::from_be_bytes);
         let unix_ms = read_wall_clock() / MILLISECOND;
         let uptime_ms = context.clock.read_time().as_micros() / MILLISECOND;
-        let settings = EngineSettings::new(seed, unix_ms - uptime_ms);
+        let settings = EngineSettings {
+            is_repairer: context.is_repairer,
+            ..EngineSettings::new(seed, unix_ms - uptime_ms)
+        };
         let mut engine = LessonEngine::new(DiskStorage::new(files), settings);
         for (id, state) in turns {
             if context.is_traced {
@@ -95,6 +102,7 @@ impl<'a> Worker<'a> {
             engine,
             meter: ProgressMeter::new(progress),
             commit_time: Instant::now(),
+            command_count: 0,
         }
     }
 
@@ -114,7 +122,7 @@ impl<'a> Worker<'a> {
             if has_handled_inputs || is_sending || is_decoding {
                 work_time = now;
             }
-            if self.commit_time <= now || is_closed {
+            if self.commit_time <= now || is_closed || self.command_count > 0 {
                 self.commit_logs();
             }
             if is_closed && !has_inputs {
@@ -140,6 +148,7 @@ impl<'a> Worker<'a> {
         for (enqueue_time, input) in &batch {
             self.engine.get_storage_mut().failed_write_count = 0;
             (self.engine).handle_input(now - (instant - *enqueue_time), input);
+            self.command_count += u64::from(matches!(input, LessonInput::Command(_)));
             let has_failed = self.engine.get_storage().failed_write_count > 0;
             refused_count += usize::from(has_failed && matches!(input, LessonInput::Chunk(_)));
         }
@@ -193,8 +202,13 @@ impl<'a> Worker<'a> {
     fn commit_logs(&mut self) {
         self.commit_time = Instant::now() + COMMIT_INTERVAL - RECEIVING_INTERVAL / 2;
         self.engine.commit();
+        let repair = self
+            .engine
+            .update_repair_status(self.context.clock.read_time());
         let turns = Vec::from_iter(self.engine.iter_turns());
         let progress = (self.meter).measure_progress(&turns, &self.engine.get_statistics());
-        self.context.exchange.lock().progress = progress;
+        let mut exchange = self.context.exchange.lock();
+        exchange.progress = LessonProgress { repair, ..progress };
+        exchange.committed_command_count += std::mem::take(&mut self.command_count);
     }
 }
