@@ -120,3 +120,12 @@ fn packaged_service_outlives_a_killed_child_and_has_no_device_allow_list() {
         assert!(!lines.iter().any(|line| line.starts_with(key)), "{key}");
     }
 }
+
+#[test]
+fn repair_requires_a_recording_and_is_a_boolean_in_the_file() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (mut command, _) = network.create_station_command(0, "--repair");
+    let output = command.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--repair requires --record"));
+    start_station(&mut network, "repair = false", "");
+}

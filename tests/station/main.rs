@@ -22,6 +22,7 @@ mod network;
 mod operation;
 mod players;
 mod recording;
+mod repairer;
 mod request_limits;
 mod resumption;
 mod rtp_streams;
