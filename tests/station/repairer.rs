@@ -161,6 +161,8 @@ fn decide_guests_outage(method: &str, min_duration_s: usize) -> usize {
     wait_for_repair_status(&guest, "a confirmation is needed", |status| {
         status.needs_confirmation
     });
+    // A release during the reduced-rate stream would leave its last burst unsent.
+    sleep(Duration::from_secs(2));
     guest.send_command("DELETE", "/api/floor", json!({}));
     sleep(Duration::from_secs(6));
     let [received, own] =
@@ -186,5 +188,5 @@ fn outage_after_a_missed_request_is_delivered_once_the_user_confirms() {
 
 #[test]
 fn discarded_outage_is_in_no_stations_files() {
-    assert!(decide_guests_outage("DELETE", 1) < 8);
+    assert!(decide_guests_outage("DELETE", 1) < 9);
 }

@@ -23,6 +23,7 @@ import { PollPanel } from "./polls/poll-panel.js";
 import { QuestionsPanel } from "./questions/questions-panel.js";
 import { LessonStatus } from "./recordings/lesson-status.js";
 import { RecordingsPanel } from "./recordings/recordings-panel.js";
+import { RepairPrompts } from "./recordings/repair-prompts.js";
 import { ChairTools } from "./seminar/chair-tools.js";
 import { SessionPanel } from "./seminar/session-panel.js";
 import { Session } from "./session.js";
@@ -76,6 +77,7 @@ function startViews(session) {
     new FilesPanel(app),
     new RecordingsPanel(app),
     new LessonStatus(session),
+    new RepairPrompts(session),
     new SessionPanel(session),
     new LinkPanel(app, tiles),
     new PlayoutDelay(session),

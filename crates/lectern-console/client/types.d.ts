@@ -138,6 +138,13 @@ interface LessonState {
   is_repaired: boolean;
   missing_bytes: { base: number; screen: number; camera: number };
   repair_progress: number;
+  repair: {
+    is_repairer: boolean;
+    is_pending: boolean;
+    owed_s: number | null;
+    is_keeping: boolean;
+    needs_confirmation: boolean;
+  };
 }
 
 // GET /api/recordings/{id}. The list has no outages, chapters or warnings of a seminar.

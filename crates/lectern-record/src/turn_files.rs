@@ -158,6 +158,13 @@ impl TurnFiles {
         had_current
     }
 
+    /// Has the files replaced at once, also after a restart, because they have bytes that were discarded.
+    pub(crate) fn require_rewrite(&mut self, now: Instant) -> io::Result<()> {
+        self.close_current_file();
+        (self.successor, self.min_rewrite_time) = (None, now);
+        self.manifest.set_log_bytes(0)
+    }
+
     /// Drops the current projection, and gives its file an index if the disk allows it.
     pub(crate) fn close_current_file(&mut self) {
         if let Some(mut current) = self.current.take() {

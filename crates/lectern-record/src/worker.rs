@@ -12,7 +12,7 @@ use lectern_types::TurnId;
 use crate::directory::probe_directory;
 use crate::logs::segments::SegmentFiles;
 use crate::logs::state::{LogState, StoredState, read_state, read_write_time, write_state};
-use crate::logs::{LogDirectory, TurnRanges, count_bytes};
+use crate::logs::{LogDirectory, count_bytes};
 use crate::store::{Commit, DELETION_MESSAGE, Exchange, LogStore};
 use crate::turn_files::TurnFiles;
 
@@ -32,6 +32,7 @@ struct ActiveTurn {
     /// That of the newest state on the disk.
     sequence: u64,
     held_bytes: u64,
+    discard_count: u32,
     files: TurnFiles,
 }
 
@@ -168,7 +169,7 @@ impl Worker {
         };
         let is_recent = read_write_time(&self.directory, turn)
             .is_none_or(|time| time + RECENT_TURN_AGE > SystemTime::now());
-        let active = self.load_turn(turn, stored.sequence, stored.state.held.clone())?;
+        let active = self.load_turn(turn, stored.sequence, stored.state.clone())?;
         if !active.files.is_up_to_date() {
             self.turns.insert(turn, active);
         } else if !is_recent && active.files.were_files_removed() {
@@ -177,11 +178,17 @@ impl Worker {
         Ok(is_recent.then_some(stored.state))
     }
 
-    fn load_turn(&self, turn: TurnId, sequence: u64, held: TurnRanges) -> io::Result<ActiveTurn> {
+    fn load_turn(&self, turn: TurnId, sequence: u64, state: LogState) -> io::Result<ActiveTurn> {
+        let LogState {
+            held,
+            discard_count,
+            ..
+        } = state;
         let (turn_path, now) = (self.directory.get_turn_path(turn), Instant::now());
         Ok(ActiveTurn {
             sequence,
             held_bytes: count_bytes(&held),
+            discard_count,
             files: TurnFiles::load(turn, turn_path, &self.store.recording_directory, held, now)?,
         })
     }
@@ -250,10 +257,14 @@ impl Worker {
                 fs::create_dir(self.directory.get_turn_path(turn))?;
             }
             let stored = read_state(&self.directory, turn)?.unwrap_or_default();
-            let active = self.load_turn(turn, stored.sequence, stored.state.held)?;
+            let active = self.load_turn(turn, stored.sequence, stored.state)?;
             self.turns.insert(turn, active);
         }
         let active = self.turns.get_mut(&turn).expect("the turn was loaded");
+        if active.discard_count != state.discard_count {
+            active.files.require_rewrite(Instant::now())?;
+            active.discard_count = state.discard_count;
+        }
         let stored = StoredState {
             sequence: active.sequence + 1,
             state: state.clone(),

@@ -1,6 +1,7 @@
 //! The `lesson` object of `GET /api/state`.
 
 use lectern_station::{MissingBytes, StationStatus};
+use lectern_types::RepairStatus;
 use serde::{Deserialize, Serialize};
 
 /// Whether the seminar is recorded, and what this station lacks of it.
@@ -14,6 +15,8 @@ pub struct LessonResponse {
     pub missing_bytes: MissingBytes,
     /// From 0 to 1: how much of their repair has arrived.
     pub repair_progress: f64,
+    /// What this station keeps of its own outage, or still owes.
+    pub repair: RepairStatus,
 }
 
 impl LessonResponse {
@@ -24,6 +27,7 @@ impl LessonResponse {
             is_repaired: status.is_lesson_repaired,
             missing_bytes: progress.missing_bytes,
             repair_progress: progress.repair_progress,
+            repair: progress.repair,
         }
     }
 }

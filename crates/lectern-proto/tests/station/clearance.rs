@@ -150,3 +150,28 @@ fn turn_that_is_released_in_an_outage_is_cleared_by_the_echo_of_a_later_grant() 
         (0, [false; 3])
     );
 }
+
+#[test]
+fn presenter_needs_no_history_for_an_outage_that_starts_with_its_role() {
+    for phase_ms in (0..1000).step_by(100) {
+        let (mut network, mut delivery) = (Network::start_stations(true), Delivery::default());
+        network.run_command(LECTURER, Command::ReleasePresenter);
+        network.advance_ms(2000);
+        network.run_command(LECTURER, Command::RequestPresenter);
+        while network.outputs[LECTURER]
+            .floor_views
+            .last()
+            .unwrap()
+            .presenter
+            .is_none()
+        {
+            network.advance_ms(1);
+        }
+        network.cut_uplink = Some(LECTURER);
+        network.speak(LECTURER, 8, &mut delivery);
+        network.advance_ms(phase_ms);
+        network.cut_uplink = None;
+        network.speak(LECTURER, 3, &mut delivery);
+        assert_eq!(delivery.get_state(), [false; 3], "phase of {phase_ms} ms");
+    }
+}

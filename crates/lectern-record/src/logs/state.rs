@@ -21,6 +21,9 @@ const FILE_COUNT: u64 = 2;
 pub struct LogState {
     /// The ranges whose bytes are in the segments.
     pub held: TurnRanges,
+    /// The number of times that the user has discarded held bytes. The files must then lose them too.
+    #[serde(default)]
+    pub discard_count: u32,
     /// What else the repair needs to know of the turn after a restart.
     pub repair: serde_json::Value,
 }

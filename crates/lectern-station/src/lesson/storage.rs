@@ -80,7 +80,14 @@ impl LessonStorage for DiskStorage {
         let mut turn = turn.clone();
         let held = (turn.logs.each_mut()).map(|log| std::mem::take(&mut log.held));
         let repair = serde_json::to_value(&turn)?;
-        self.logs.commit_turn(turn.id, LogState { held, repair });
+        self.logs.commit_turn(
+            turn.id,
+            LogState {
+                held,
+                discard_count: turn.discard_count,
+                repair,
+            },
+        );
         Ok(())
     }
 }
