@@ -119,7 +119,8 @@ impl ClearanceTracker {
 
     /// Returns whether [`Self::handle_history`] would decide an outage.
     pub fn awaits_history(&self) -> bool {
-        self.outage.is_some_and(|outage| outage.end_time.is_some())
+        self.outage
+            .is_some_and(|outage| outage.end_time.is_some() && outage.chair != Chair::ThisStation)
     }
 
     /// Decides the outage by the presenter's `history`, which has just arrived.
