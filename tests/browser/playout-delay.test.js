@@ -59,7 +59,13 @@ describe("the measurement of audio loss", () => {
   /** Returns the window after each second in which `countLostFrames` tells how many of the 100 frames a fade cost. */
   function listWindows(durationS, countLostFrames) {
     const loss = new AudioLossWindow();
-    const counts = { gap_count: 0, lost_frame_count: 0, late_frame_count: 0, played_frame_count: 0 };
+    const counts = {
+      gap_count: 0,
+      lost_frame_count: 0,
+      late_frame_count: 0,
+      outage_frame_count: 0,
+      played_frame_count: 0,
+    };
     return Array.from({ length: durationS }, (_, second) => {
       const lostCount = countLostFrames(second);
       if (lostCount !== null) {

@@ -208,8 +208,8 @@ export class Session {
     if (slot.sending_file) return null;
     const previous = this.speakers.find((speaker) => speaker.slot === index);
     if (slot.grant === null) {
-      const isRetained =
-        slot.state === "unknown" && previous && this.updateTime - previous.heldTime < SPEAKER_RETENTION_MS;
+      const isLost = slot.state === "unknown" && !this.state.link.slots[index].was_released;
+      const isRetained = isLost && previous && this.updateTime - previous.heldTime < SPEAKER_RETENTION_MS;
       return isRetained
         ? { ...previous, isHeard: false, isPresenter: previous.isPresenter && this.state.presenter === null }
         : null;

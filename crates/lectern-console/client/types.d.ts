@@ -213,6 +213,7 @@ interface SlotStats {
   locally_lost_packet_count: number;
   source_silence_ms: (number | null)[];
   screen_age_ms: number | null;
+  was_released: boolean;
 }
 
 interface LinkStats {
@@ -220,6 +221,7 @@ interface LinkStats {
   silence_ms: number | null;
   was_slot_held: boolean;
   fade_count: number;
+  total_fade_ms: number;
   last_fade_ms: number | null;
   echo_delay_ms: number | null;
 }
@@ -248,6 +250,7 @@ interface AudioLoss {
   played_frame_count: number;
   lost_frame_count: number;
   gap_count: number;
+  outage_frame_count: number;
   late_frame_count: number;
 }
 

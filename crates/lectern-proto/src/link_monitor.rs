@@ -196,6 +196,7 @@ impl LinkMonitor {
         {
             self.estimate.record_fade(duration);
             self.counters.fade_count += 1;
+            self.counters.total_fade_ms += duration.as_millis() as u64;
             self.counters.last_fade_ms = Some(duration.as_millis() as u64);
         }
     }

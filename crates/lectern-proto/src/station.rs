@@ -391,6 +391,9 @@ impl Station {
             self.sender.is_some() && self.usable_rate_kbps < self.media_config.slot_rate_kbps;
         stats.reduced_slot_rate_kbps = is_reduced.then_some(self.usable_rate_kbps);
         stats.has_foreign_sender = Slot::ALL.map(|slot| self.floor.has_foreign_sender(now, slot));
+        for slot in Slot::ALL {
+            stats.slots[slot.index()].was_released = self.floor.was_slot_released(slot);
+        }
         stats.has_small_mtu = self.uplink.controller.has_small_mtu();
         for (slot_stats, receiver) in stats.slots.iter_mut().zip(&self.receivers) {
             slot_stats.screen_age_ms = receiver

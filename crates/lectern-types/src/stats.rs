@@ -41,6 +41,9 @@ pub struct SlotStats {
     pub source_silence_ms: [Option<u64>; 3],
     /// Time since the screen frame shown was last known to be on the sender's screen.
     pub screen_age_ms: Option<u64>,
+    /// Whether the slot's last known grant ended by its release, and not by silence.
+    #[serde(default)]
+    pub was_released: bool,
 }
 
 /// Reception and transmission of one station.
@@ -60,6 +63,9 @@ pub struct LinkStats {
     pub was_slot_held: bool,
     /// Gaps of at least 80 ms in reception during which packets were lost, and none by this host.
     pub fade_count: u64,
+    /// The total length of those gaps.
+    #[serde(default)]
+    pub total_fade_ms: u64,
     /// Length of the newest fade.
     pub last_fade_ms: Option<u64>,
     /// Packets sent on the uplink.

@@ -20,16 +20,17 @@ const MIN_LATE_SHARE = 0.5;
  * Returns the share of the frames between two samples that were lost, or NaN without frames.
  * @param {AudioLoss} first
  * @param {AudioLoss} last
+ * @param {number} outageCount The frames in outages to count as lost.
  */
-function getLossRatio(first, last) {
-  const lostCount = last.lost_frame_count - first.lost_frame_count;
+function getLossRatio(first, last, outageCount = 0) {
+  const lostCount = last.lost_frame_count - first.lost_frame_count + outageCount;
   return lostCount / (lostCount + last.played_frame_count - first.played_frame_count);
 }
 
 export class AudioLossWindow {
-  /** Over the last 30 s. It is NaN without audio. */
+  /** Over the last 30 s, with outages. It is NaN without audio. */
   ratio = NaN;
-  /** The same over the last minute. */
+  /** The same over the last minute, without outages, which no delay bridges. */
   sustainedRatio = NaN;
   /** Whether a longer delay would recover enough audio to be worth its cost. */
   isSevere = false;
@@ -50,7 +51,8 @@ export class AudioLossWindow {
     this.#samples = [...this.#samples.filter((sample) => sample.time >= startTime), { time, counts }];
     const recentSample = this.#samples.find((sample) => sample.time >= time - RECENT_WINDOW_MS);
     const first = this.#samples[0].counts;
-    this.ratio = getLossRatio(recentSample?.counts ?? counts, counts);
+    const recent = recentSample?.counts ?? counts;
+    this.ratio = getLossRatio(recent, counts, this.#countOutageFrames(time - RECENT_WINDOW_MS));
     this.sustainedRatio = getLossRatio(first, counts);
     const lateShare =
       (counts.late_frame_count - first.late_frame_count) / (counts.lost_frame_count - first.lost_frame_count);
@@ -60,6 +62,21 @@ export class AudioLossWindow {
     this.isSevere = this.isSevere
       ? windowRatio >= RECOVERED_RATIO && lateShare >= MIN_LATE_SHARE / 2
       : windowRatio >= SEVERE_RATIO && lateShare >= MIN_LATE_SHARE && hasEnoughFades;
+  }
+
+  /**
+   * Returns the frames that outages took after `startTime`. The station counts each outage at its end.
+   * @param {number} startTime
+   */
+  #countOutageFrames(startTime) {
+    let [count, outageStartTime] = [0, this.#samples[0].time];
+    for (const [index, { time, counts }] of this.#samples.slice(1).entries()) {
+      const previous = this.#samples[index].counts;
+      const recentShare = Math.min(1, (time - startTime) / (time - outageStartTime));
+      if (time > startTime) count += (counts.outage_frame_count - previous.outage_frame_count) * recentShare;
+      if (counts.played_frame_count > previous.played_frame_count) outageStartTime = time;
+    }
+    return count;
   }
 
   /** Returns the milliseconds from the first to the last sample at which a frame had been played. */

@@ -21,6 +21,7 @@ export class LossHistory {
   #newestSecond = -Infinity;
   /** @type {PacketCounts | null} */
   #previousTotal = null;
+  #previousFadeMs = 0;
 
   /** @param {LinkStats} link */
   update(link) {
@@ -40,9 +41,13 @@ export class LossHistory {
     if (this.#previousTotal && total.received >= this.#previousTotal.received) {
       const bucket = this.#buckets[HISTORY_LENGTH - 1];
       bucket.received += total.received - this.#previousTotal.received;
-      bucket.lost = Math.max(0, bucket.lost + total.lost - this.#previousTotal.lost);
+      // The station counts the packets of a fade at its end, so they are spread over its seconds.
+      const secondCount = Math.max(1, Math.round((link.total_fade_ms - this.#previousFadeMs) / 1000));
+      const lostCount = (total.lost - this.#previousTotal.lost) / secondCount;
+      for (const entry of this.#buckets.slice(-secondCount)) entry.lost = Math.max(0, entry.lost + lostCount);
     }
     this.#previousTotal = total;
+    this.#previousFadeMs = link.total_fade_ms;
   }
 
   /**

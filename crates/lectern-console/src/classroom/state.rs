@@ -31,6 +31,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
                 "silence_ms": slot.silence_ms,
                 "source_silence_ms": stats.source_silence_ms,
                 "screen_age_ms": stats.screen_age_ms,
+                "was_released": stats.was_released,
             })
         });
     json!({

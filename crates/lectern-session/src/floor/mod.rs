@@ -259,6 +259,11 @@ impl Floor {
         self.channel.get_slot(grant.slot).is_released(grant.nonce)
     }
 
+    /// Returns whether the last recorded grant of `slot` ended by its release.
+    pub fn was_slot_released(&self, slot: Slot) -> bool {
+        self.channel.get_slot(slot).was_grant_released()
+    }
+
     /// Returns what this station may send at `now`, apart from [`Self::poll_transmit`]'s packets.
     pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
         let (now, holder) = (&Timer::new(now), self.get_holder()?);

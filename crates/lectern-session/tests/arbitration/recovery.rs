@@ -451,3 +451,26 @@ fn holder_whose_cut_hid_the_start_of_a_silence_does_not_block_the_presenter_role
         network.wait_until(2000, |network| network.is_presenting(0));
     }
 }
+
+#[test]
+fn slot_is_free_after_the_release_of_a_station_that_had_lost_it_once() {
+    for (fault, duration_ms) in [(Crash, 9000), (CutUplink, 12_000)] {
+        let mut network = Network::new(5, 1).with_holders(4);
+        let slot = network.stations[1].get_grant().unwrap().slot;
+        network.start_fault(1, fault, duration_ms);
+        network.run_for(duration_ms);
+        network.run_command(1, Floor::request_floor);
+        network.run_for(60_000);
+        assert_eq!(network.stations[1].get_grant().unwrap().slot, slot);
+        network.run_command(1, Floor::release_floor);
+        network.run_for(300);
+        for station in &network.stations {
+            assert_eq!(
+                station.view.slots[slot.index()],
+                SlotState::Free,
+                "{fault:?}"
+            );
+            assert!(station.floor.was_slot_released(slot));
+        }
+    }
+}

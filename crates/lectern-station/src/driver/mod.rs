@@ -237,7 +237,8 @@ impl Driver {
         if frame.kind == MediaKind::Audio
             && self.views.floor.floor_status.grant() != Some(frame.grant)
         {
-            self.audio_loss.record_frame(frame.grant, frame.index);
+            self.audio_loss
+                .record_frame(frame.grant, frame.index, frame.capture_time);
         }
         if frame.kind == MediaKind::Video {
             let deadline = frame.capture_time + self.station.get_playout_delay() + LIP_SYNC_LIMIT;

@@ -122,6 +122,11 @@ impl SlotRecord {
         self.released_nonces.contains(&nonce)
     }
 
+    /// Only a release removes a recorded grant.
+    pub fn was_grant_released(&self) -> bool {
+        self.grant.is_none() && self.last_release_time.is_some()
+    }
+
     /// Returns whether this station or a relaying holder has reason to expect an unrecorded grant.
     fn has_possible_winner(&self, now: &Timer) -> bool {
         self.has_heard_possible_winner(now) || now.is_within(LONG_WAIT, self.relayed_win_time)
@@ -262,7 +267,12 @@ impl SlotRecord {
 
     /// Records `grant`, and returns the record that it supersedes.
     pub fn replace_grant(&mut self, grant: GrantRecord) -> Option<GrantRecord> {
-        self.last_rival_nonce = self.grant.as_ref().map(|rival| rival.holder.grant.nonce);
+        // A station holds one grant at a time, so its own earlier one cannot return.
+        let rival = self.grant.as_ref().filter(|rival| {
+            rival.holder.name != grant.holder.name
+                || rival.is_protected(&Timer::new(grant.last_packet_time))
+        });
+        self.last_rival_nonce = rival.map(|rival| rival.holder.grant.nonce);
         self.grant.replace(grant)
     }
 
