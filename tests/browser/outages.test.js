@@ -40,7 +40,7 @@ describe("a console after an outage", () => {
     await sleep(24_000);
     const lostPercent = parseFloat(await page.locator("#audio-lost").textContent());
     assert.ok(lostPercent > 60 && lostPercent < 75, `${lostPercent}% of the sound lost`);
-    const fullBarCount = (await page.locator("#loss-bars").getAttribute("d")).split("v-1.000").length - 1;
+    const fullBarCount = (await page.locator("#loss-bars").getAttribute("d")).split("v-1h").length - 1;
     assert.ok(fullBarCount >= 18 && fullBarCount <= 20, `${fullBarCount} s of total loss`);
   });
 
