@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 /// The cores of a job that compiles.
-const BUILD_CORE_COUNT: usize = 8;
+const BUILD_CORE_COUNT: usize = 6;
 
 /// One process with one verdict.
 #[derive(Clone, Debug, Default)]
