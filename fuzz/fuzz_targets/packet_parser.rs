@@ -76,7 +76,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(result, Ok(entry));
         previous = Some(entry);
     }
-    if let [record_type @ 1.., content @ ..] = bytes {
+    if let [record_type @ 1..=255, content @ ..] = bytes {
         // An unknown record gives any content the checksum that a known one needs.
         let content = RecordContent::Unknown(*record_type, content.to_vec().into());
         let capture_time = WireTime(0);
