@@ -293,7 +293,7 @@ fn default_codec_keeps_the_promises_for_1000_simulated_stations() {
 }
 
 fn simulate_1000_stations(codec: CodecChoice) {
-    let _cores = support::reserve_cores(2);
+    let _cores = support::reserve_cores(3);
     assert_simulation_passes(select_codec(load_scenario("faults-1000"), codec));
 }
 
@@ -302,7 +302,7 @@ fn play_1000_stations(codec: CodecChoice) {
         return report_skipped("needs 32 cores");
     }
     let scenario = select_codec(load_scenario("faults-1000"), codec);
-    let run = ScenarioRun::assert_passes(&scenario);
+    let run = ScenarioRun::assert_passes_in_real_time(&scenario);
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
     assert!(run.read_metric("station_rss_mib") <= 24.0);
 }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::stalls::start_stall_monitor;
-use super::verdict::judge_failed_run;
+use super::verdict::{judge_failed_run, judge_violations};
 use super::{create_command, get_core_count, reserve_cores};
 
 /// Required cores per busy core. Real-time threads must find an idle core when they wake.
@@ -114,14 +114,25 @@ impl ScenarioRun {
         Self(directory)
     }
 
-    /// Plays `scenario` on reserved cores, and calls [`Self::check_outcome`].
+    /// Plays `scenario` on reserved cores, and asserts that the run passes or is invalid.
     pub fn assert_passes(scenario: &Scenario) -> Self {
+        Self::play_scenario(scenario, judge_failed_run)
+    }
+
+    /// Does the same for a scenario that another test simulates, so that an invalid run does not hold its cores for that.
+    pub fn assert_passes_in_real_time(scenario: &Scenario) -> Self {
+        Self::play_scenario(scenario, judge_violations)
+    }
+
+    fn play_scenario(scenario: &Scenario, judge_run: fn(&Path, &[PathBuf], &str)) -> Self {
         let _cores =
             reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
         let mut run = Self::prepare(&scenario.to_toml());
         let output = run.create_command().output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        run.check_outcome(output.status, &text, &[]);
+        if !run.confirm_success(output.status, &text) {
+            judge_run(&run.get_output_directory(), &[], &text);
+        }
         run
     }
 
@@ -129,13 +140,22 @@ impl ScenarioRun {
     ///
     /// `peer_directories` are the output directories of the other runners of the scenario.
     pub fn check_outcome(&mut self, status: ExitStatus, text: &str, peer_directories: &[PathBuf]) {
-        let directory = self.get_output_directory();
+        if !self.confirm_success(status, text) {
+            judge_failed_run(&self.get_output_directory(), peer_directories, text);
+        }
+    }
+
+    /// Returns whether the run passed, and keeps its evidence if not.
+    fn confirm_success(&mut self, status: ExitStatus, text: &str) -> bool {
         if status.success() {
-            assert!(Report::load(&directory).unwrap().passed, "{text}");
+            assert!(
+                Report::load(&self.get_output_directory()).unwrap().passed,
+                "{text}"
+            );
         } else {
             self.0.disable_cleanup(true);
-            judge_failed_run(&directory, peer_directories, text);
         }
+        status.success()
     }
 
     /// Returns the `lectern run` command.

@@ -24,6 +24,13 @@ const MAX_QUOTED_COUNT: usize = 10;
 /// It is invalid if stalls explain each of its violations, and its scenario passes in the simulator.
 #[track_caller]
 pub fn judge_failed_run(directory: &Path, peer_directories: &[PathBuf], text: &str) {
+    judge_violations(directory, peer_directories, text);
+    assert_simulation_passes(Scenario::load(&directory.join("scenario.toml")).unwrap());
+}
+
+/// Does what [`judge_failed_run`] does, without the simulation.
+#[track_caller]
+pub fn judge_violations(directory: &Path, peer_directories: &[PathBuf], text: &str) {
     let report = Report::load(directory).unwrap_or_else(|error| panic!("{error}:\n{text}"));
     assert!(!report.passed && !report.is_interrupted, "{text}");
     let failures = list_failures(&report, directory, peer_directories);
@@ -33,9 +40,8 @@ pub fn judge_failed_run(directory: &Path, peer_directories: &[PathBuf], text: &s
         failures.len(),
         failures[..failures.len().min(MAX_QUOTED_COUNT)].join("\n")
     );
-    assert_simulation_passes(Scenario::load(&directory.join("scenario.toml")).unwrap());
     report_invalid(&format!(
-        "stalls of the host explain all {} violations of {:?}, and the simulation passes. The evidence is in {}",
+        "stalls of the host explain all {} violations of {:?}. The evidence is in {}",
         iter_violations(&report).count(),
         report.get_failed_checks(),
         directory.display()

@@ -17,9 +17,27 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Assumed for a job without an estimate. Nearly all of those are short, but a new long test must not start last.
 const UNKNOWN_DURATION: Duration = Duration::from_secs(120);
 
+/// The order in which jobs start, before their durations decide.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    /// A job that needs every core idles none if it runs first.
+    WholePool,
+    Predecessor,
+    Shared,
+    /// A job that has turned out to need every core waits until they become free anyway.
+    LateWholePool,
+}
+
 struct Entry {
     job: Job,
     demand: Demand,
+    phase: Phase,
+}
+
+impl Entry {
+    fn get_order(&self) -> impl Ord + use<> {
+        (self.phase, Reverse(self.demand.duration))
+    }
 }
 
 pub struct Pool {
@@ -32,6 +50,7 @@ pub struct Pool {
 impl Pool {
     pub fn new(cores: Vec<usize>, jobs: Vec<Job>, estimates: &BTreeMap<String, Estimate>) -> Self {
         let size = cores.len();
+        let predecessors = Vec::from_iter(jobs.iter().flat_map(|job| job.predecessor.clone()));
         let mut queue = Vec::from_iter(jobs.into_iter().map(|job| {
             let estimate = estimates.get(&job.name);
             let core_count = estimate.map_or(job.core_count, |estimate| estimate.core_count);
@@ -39,14 +58,16 @@ impl Pool {
                 core_count: core_count.min(size),
                 duration: estimate.map_or(UNKNOWN_DURATION, |estimate| estimate.duration),
             };
-            Entry { job, demand }
+            let phase = if demand.core_count == size {
+                Phase::WholePool
+            } else if predecessors.contains(&job.name) {
+                Phase::Predecessor
+            } else {
+                Phase::Shared
+            };
+            Entry { job, demand, phase }
         }));
-        // A job that needs every core idles none if it runs first. A predecessor delays other jobs.
-        let predecessors = Vec::from_iter(queue.iter().flat_map(|e| e.job.predecessor.clone()));
-        queue.sort_by_cached_key(|Entry { job, demand }| {
-            let is_predecessor = predecessors.contains(&job.name);
-            Reverse((demand.core_count == size, is_predecessor, demand.duration))
-        });
+        queue.sort_by_key(Entry::get_order);
         Self {
             size,
             free_cores: cores,
@@ -91,7 +112,7 @@ impl Pool {
             .map(|(index, entry)| (index, entry.demand))
             .unzip();
         let running = Vec::from_iter(self.running.iter().map(|(entry, process)| Demand {
-            duration: (entry.demand.duration).saturating_sub(process.start_time.elapsed()),
+            duration: estimate_remaining_time(entry.demand.duration, process.start_time.elapsed()),
             ..entry.demand
         }));
         select_job(&demands, &running, self.free_cores.len()).map(|index| indices[index])
@@ -111,11 +132,18 @@ impl Pool {
         }
     }
 
-    /// Queues a job that exited in `reserve_cores`. If it needs every core, it waits for the end, where they become free anyway.
+    /// Queues a job that exited in `reserve_cores`.
     fn requeue_entry(&mut self, mut entry: Entry, core_count: usize) {
         entry.demand.core_count = core_count;
-        let is_shorter = |other: &Entry| other.demand.duration < entry.demand.duration;
-        let index = (self.queue.iter().position(is_shorter)).filter(|_| core_count < self.size);
-        self.queue.insert(index.unwrap_or(self.queue.len()), entry);
+        if core_count == self.size {
+            entry.phase = Phase::LateWholePool;
+        }
+        self.queue.push(entry);
+        self.queue.sort_by_key(Entry::get_order);
     }
+}
+
+/// Returns how much longer a job is expected to run. One that has exceeded its `estimate` may exceed it by as much again.
+fn estimate_remaining_time(estimate: Duration, elapsed: Duration) -> Duration {
+    estimate.abs_diff(elapsed)
 }
