@@ -60,7 +60,7 @@ export function launchBrowser(network, sharedTabTitle) {
  * Playwright copies every WebSocket message of a worker to this process in Base64, which limits a capture to a few
  * pictures a second. It has no option for that, so this uses its internals.
  */
-function stopInspectingWorkers(page) {
+export function stopInspectingWorkers(page) {
   page._connection.toImpl(page).delegate._networkManager.addSession = async () => {};
 }
 
