@@ -10,7 +10,10 @@ import { Network } from "./support/network.js";
 import { assertOnTime } from "./support/stalls.js";
 
 const PLAYOUT_DELAY_MS = 400;
-const MAX_CONSOLE_BUFFER_MS = 40;
+/** What the browsers may add to the playout delay, up to the listener's mixer. */
+const MAX_BROWSER_DELAY_MS = 40;
+/** The station hands audio over this early, so that its own stall costs no sound. */
+const BUFFER_RANGE_MS = [80, 120];
 const MAX_CONCEALMENT_MS = 120;
 const LIP_SYNC_LIMIT_MS = 90;
 /** A microphone delivers a block when its first sample is this old. */
@@ -46,7 +49,7 @@ describe("audio in rain", () => {
       polling: 250,
     });
     const [spokenTimes, heardTimes] = (await readLevels(checkStartTime)).map(listAudibleTimes);
-    const maxDelay = PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS + MAX_CONCEALMENT_MS;
+    const maxDelay = PLAYOUT_DELAY_MS + MAX_BROWSER_DELAY_MS + MAX_CONCEALMENT_MS;
     const lateTimes = heardTimes.filter(
       (heardTime) => heardTime - spokenTimes.findLast((time) => time < heardTime - 270) > maxDelay,
     );
@@ -94,10 +97,12 @@ describe("audio in rain", () => {
       `mouth to ear ${mouthToEarDelay} ms, camera to canvas ${videoDelay} ms, ${audiblePercent.toFixed(1)}% audible`,
     );
     context.diagnostic(`console buffer: median ${getMedian(bufferSizes)} ms, maximum ${Math.max(...bufferSizes)} ms`);
-    assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS);
+    assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_BROWSER_DELAY_MS);
+    const [minBufferMs, maxBufferMs] = BUFFER_RANGE_MS;
+    await assertOnTime("audio", minBufferMs - Math.max(...bufferSizes), `the buffer held ${bufferSizes} ms`, startTime);
     for (const [index, sizeMs] of bufferSizes.entries()) {
       const time = sampleTimes[index];
-      await assertOnTime("audio", sizeMs - MAX_CONSOLE_BUFFER_MS, `the buffer held ${sizeMs} ms`, time - 2000, time);
+      await assertOnTime("audio", sizeMs - maxBufferMs, `the buffer held ${sizeMs} ms`, time - 2000, time);
     }
     assert.ok(Math.abs(videoDelay - mouthToEarDelay) <= LIP_SYNC_LIMIT_MS);
   });

@@ -23,8 +23,6 @@ pub(crate) struct RtpOutput {
     pub socket: DatagramSender,
     multicast_ttl: u8,
     codec: OutputCodec,
-    /// Whether the station outputs audio early for browsers.
-    is_audio_early: bool,
     /// Streams by slot and media kind.
     ports: Vec<[OutputPort; MediaKind::ALL.len()]>,
 }
@@ -45,7 +43,6 @@ impl RtpOutput {
         codec: OutputCodec,
         clock: Clock,
         playout_delay: Duration,
-        is_audio_early: bool,
     ) -> anyhow::Result<Self> {
         let base_ssrc = u32::from_ne_bytes(draw_random_bytes()?);
         let config = OutputConfig {
@@ -73,7 +70,6 @@ impl RtpOutput {
             socket: DatagramSender::open(SendOptions::new(base_address, ip_header))?,
             multicast_ttl: ip_header.multicast_ttl,
             codec,
-            is_audio_early,
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
                 .into(),
@@ -109,18 +105,26 @@ impl RtpOutput {
     }
 
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
-    pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
+    ///
+    /// `is_audio_early` tells whether the station outputs audio early for browsers.
+    pub fn send_frame(
+        &mut self,
+        now: LocalTime,
+        frame: &OutputFrame,
+        is_audio_early: bool,
+    ) -> bool {
         if frame.codec != PictureCodec::H264 && self.codec == OutputCodec::H264 {
             let port = &mut self.ports[frame.grant.slot.index()][frame.kind as usize];
             port.stream.stop_repetition();
             return true;
         }
-        if frame.kind != MediaKind::Audio || !self.is_audio_early {
+        let early_frames =
+            &mut self.ports[frame.grant.slot.index()][frame.kind as usize].early_frames;
+        // After the last browser has left, no frame may pass those that still wait.
+        if frame.kind != MediaKind::Audio || !is_audio_early && early_frames.is_empty() {
             return self.send_due_frame(now, frame);
         }
-        self.ports[frame.grant.slot.index()][frame.kind as usize]
-            .early_frames
-            .push_back(frame.clone());
+        early_frames.push_back(frame.clone());
         self.send_due_audio(now, frame.grant.slot);
         true
     }
@@ -228,7 +232,7 @@ mod tests {
         let clock = Clock::starting_at(read_host_clock(), 0.0, 0.0);
         let (now, delay) = (clock.read_time(), Duration::from_millis(400));
         let mut output =
-            RtpOutput::open(address, ip_header, OutputCodec::H264, clock, delay, false).unwrap();
+            RtpOutput::open(address, ip_header, OutputCodec::H264, clock, delay).unwrap();
         for (codec, is_repeated) in [(PictureCodec::H264, true), (PictureCodec::Av1, false)] {
             let frame = OutputFrame {
                 grant: GrantId { slot, nonce: 1 },
@@ -241,7 +245,7 @@ mod tests {
                 codec,
                 data: vec![0, 0, 0, 1, 0x65, 0x88].into(),
             };
-            output.send_frame(now, &frame);
+            output.send_frame(now, &frame, false);
             assert_eq!(output.poll_timeout().is_some(), is_repeated);
         }
     }

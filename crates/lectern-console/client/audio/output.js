@@ -2,10 +2,7 @@
 
 import { SAMPLE_RATE } from "./timeline.js";
 
-/**
- * The station hands a frame over up to 25 ms before its deadline. Rendering it just after the
- * deadline keeps the console's buffer under 40 ms, including one 10 ms callback of the sound system.
- */
+/** A frame that was repaired at the last moment leaves the station just before its deadline, and must still be decoded. */
 const RENDER_OFFSET_MS = 2;
 /** A script is requested again after this time if the station was restarting. */
 const RETRY_DELAY_MS = 500;

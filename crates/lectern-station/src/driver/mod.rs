@@ -46,8 +46,8 @@ use crate::{EventSink, StationError};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Covers the jitter of a wireless network. Browsers play by capture time, so it changes no delay.
-const CLASSROOM_AUDIO_LOOKAHEAD: Duration = Duration::from_millis(80);
+/// Covers a stall of this host or the jitter of a wireless network. Browsers play by capture time, so it changes no delay.
+const BROWSER_AUDIO_LOOKAHEAD: Duration = Duration::from_millis(80);
 
 pub(crate) struct Driver {
     /// Where encoder threads deliver their frames: the lock around this driver.
@@ -75,7 +75,6 @@ pub(crate) struct Driver {
     media_arrivals: MediaArrivals,
     /// The playout delay for which this station sends.
     configured_playout_delay: Duration,
-    has_classroom: bool,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
@@ -168,7 +167,7 @@ impl Driver {
                 return;
             };
             if let (Some(output), Event::Frame(frame)) = (&mut self.rtp_output, &event)
-                && !output.send_frame(now, frame)
+                && !output.send_frame(now, frame, self.views.has_subscribers())
             {
                 continue;
             }
@@ -334,7 +333,7 @@ impl Driver {
         match self.has_realtime_consumer() {
             // Without pacing, a batch includes the audio that would otherwise wait for the next one.
             false => UNPACED_BATCH_INTERVAL,
-            true if self.has_classroom => CLASSROOM_AUDIO_LOOKAHEAD,
+            true if self.views.has_subscribers() => BROWSER_AUDIO_LOOKAHEAD,
             true => Duration::ZERO,
         }
     }

@@ -61,7 +61,6 @@ pub(crate) fn build_driver(
             rtp_output_codec,
             clock,
             configured_playout_delay,
-            options.classroom.is_some(),
         )
         .with_context(|| format!("cannot open --rtp-output {address}"))
         .map_err(|error| options.locate_error(&["rtp_output"], error))
@@ -106,7 +105,6 @@ pub(crate) fn build_driver(
         has_new_socket: false,
         media_arrivals: MediaArrivals::default(),
         configured_playout_delay,
-        has_classroom: options.classroom.is_some(),
         next_health_check_time: now,
         wake_time: now,
         is_stopping: false,
