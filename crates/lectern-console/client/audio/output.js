@@ -2,8 +2,6 @@
 
 import { SAMPLE_RATE } from "./timeline.js";
 
-/** A frame that was repaired at the last moment leaves the station just before its deadline, and must still be decoded. */
-const RENDER_OFFSET_MS = 2;
 /** A script is requested again after this time if the station was restarting. */
 const RETRY_DELAY_MS = 500;
 const SPEAKING_PEAK_LEVEL = 0.04;
@@ -21,7 +19,8 @@ export class AudioOutput {
   isMuted = false;
   /** Whether other sound of the page, such as a recording, plays in place of the seminar. */
   isSuppressed = false;
-  #context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  /** The smallest buffer that the sound device allows. The audio thread only copies samples, so it keeps up. */
+  #context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: 0 });
   #volume = new GainNode(this.#context);
   /** @type {Worker | undefined} */
   #worker;
@@ -92,7 +91,7 @@ export class AudioOutput {
   update(session) {
     // A page that embeds several consoles silences all but one through the URL fragment.
     this.#volume.gain.value = this.isMuted || this.isSuppressed || location.hash === "#muted" ? 0 : 1;
-    this.#renderDelayMs = session.state.own.playout_delay_ms + RENDER_OFFSET_MS;
+    this.#renderDelayMs = session.state.own.playout_delay_ms;
     const grants = session.speakers.map(({ grant }) => grant);
     const mutedSpeakers = session.speakers.filter(({ isOwn, name }) => isOwn || this.isSpeakerMuted(name));
     const mutedGrants = mutedSpeakers.map(({ grant }) => grant);

@@ -50,7 +50,8 @@ export class MicrophoneEncoder {
         numberOfChannels: audio.numberOfChannels,
         bitrate: this.#rateKbps * 1000,
         bitrateMode: "constant",
-        opus: { frameDuration: FRAME_DURATION_MS * 1000 },
+        // At this rate Opus never uses its speech mode, for which it would otherwise look 4 ms further ahead.
+        opus: /** @type {OpusEncoderConfig} */ ({ frameDuration: FRAME_DURATION_MS * 1000, application: "lowdelay" }),
       });
     }
     this.#encoder.encode(audio);
