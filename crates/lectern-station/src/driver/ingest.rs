@@ -50,6 +50,7 @@ impl Driver {
             }
             self.inputs.by_kind[kind as usize].mixer = sound.map(|track| Mixer {
                 has_voice,
+                clock: Some(self.clock),
                 ..Mixer::from_track(track)
             });
         }

@@ -1,7 +1,8 @@
 //! Sound that one thread supplies ahead of time and the mixer reads in real time.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use lectern_codec::SAMPLE_RATE;
 use lectern_types::LocalTime;
@@ -14,10 +15,12 @@ const MAX_DRIFT: i64 = 40 * SAMPLES_PER_MILLISECOND;
 /// Resampling changes one sample in this many, which is 4 hundredths of a semitone.
 const RESAMPLING_PERIOD: usize = 400;
 const MAX_LENGTH: i64 = 6000 * SAMPLES_PER_MILLISECOND;
+/// A track that has had no samples for longer has ended or paused, and is not late.
+const MAX_LATENESS: i64 = 100 * SAMPLES_PER_MILLISECOND;
 
 /// Mono sound at 48 kHz on the station's clock. It is silent wherever nothing was pushed.
 #[derive(Clone, Default)]
-pub(crate) struct SoundTrack(Arc<Mutex<Buffer>>);
+pub(crate) struct SoundTrack(Arc<(Mutex<Buffer>, Condvar)>);
 
 #[derive(Default)]
 struct Buffer {
@@ -27,6 +30,10 @@ struct Buffer {
 }
 
 impl Buffer {
+    fn is_late(&self, position: i64) -> bool {
+        (1..=MAX_LATENESS).contains(&(position - self.start - self.samples.len() as i64))
+    }
+
     fn discard_before(&mut self, position: i64) {
         let count = (position - self.start).clamp(0, self.samples.len() as i64);
         self.samples.drain(..count as usize);
@@ -42,7 +49,9 @@ impl SoundTrack {
         buffer.discard_before(position - MAX_LENGTH);
         let error = position - (buffer.start + buffer.samples.len() as i64);
         let mut length = samples.len();
-        if buffer.samples.is_empty() || position < buffer.start - MAX_DRIFT {
+        if buffer.samples.is_empty() && error.abs() > MAX_JITTER
+            || position < buffer.start - MAX_DRIFT
+        {
             buffer.samples.clear();
             buffer.start = position;
         } else if error.abs() > MAX_DRIFT {
@@ -53,6 +62,22 @@ impl SoundTrack {
             length = (length as i64 + step) as usize;
         }
         buffer.samples.extend(resample(samples, length));
+        self.0.1.notify_all();
+    }
+
+    /// Returns whether the samples end shortly before `time`, so that the next ones are expected at any moment.
+    pub fn is_late(&self, time: LocalTime) -> bool {
+        self.lock_buffer().is_late(convert_time(time))
+    }
+
+    /// Blocks for up to `timeout` while the track [is late](Self::is_late) for `time`.
+    pub fn wait_for_samples(&self, time: LocalTime, timeout: Duration) {
+        let is_late = |buffer: &mut Buffer| buffer.is_late(convert_time(time));
+        drop(
+            self.0
+                .1
+                .wait_timeout_while(self.lock_buffer(), timeout, is_late),
+        );
     }
 
     /// Adds the samples from `time` to `output`, and discards them and all earlier ones.
@@ -68,7 +93,7 @@ impl SoundTrack {
     }
 
     fn lock_buffer(&self) -> MutexGuard<'_, Buffer> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
