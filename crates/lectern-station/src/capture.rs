@@ -15,8 +15,8 @@ use crate::driver::Driver;
 use crate::input::{Admission, ProducerId, PushedCamera, PushedScreen, SoundBacklog};
 use crate::shared::Shared;
 
-/// A screen's sound can wait this long behind its pictures on a fast connection.
-const SOUND_DELAY: Duration = Duration::from_millis(70);
+/// A screen's sound can wait this long behind its pictures on a fast connection. The mixer waits for it.
+const MAX_SOUND_JITTER: Duration = CaptureClock::DEFAULT_MAX_LAG;
 
 /// Replaces the configured input of one medium until it is dropped or another one is opened.
 ///
@@ -164,13 +164,13 @@ impl CaptureInput {
             return Err(StationError::InvalidInput("only a screen has sound".into()));
         }
         let now = self.shared.clock.read_time();
-        let capture_time = self
-            .sound_clock
-            .assign_capture_time(rtp_timestamp, now, SOUND_DELAY);
+        let capture_time =
+            self.sound_clock
+                .assign_capture_time(rtp_timestamp, now, MAX_SOUND_JITTER);
         let play_time = (self
             .sound_backlog
-            .assign_play_time(rtp_timestamp, now, SOUND_DELAY))
-        .unwrap_or(capture_time + SOUND_DELAY);
+            .assign_play_time(rtp_timestamp, now, MAX_SOUND_JITTER))
+        .unwrap_or(capture_time);
         self.access_driver(|driver| {
             let sound = &mut driver.inputs.by_kind[MediaKind::Screen as usize].sound;
             let is_first = sound.is_none();

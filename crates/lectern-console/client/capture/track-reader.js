@@ -23,7 +23,7 @@ const AUDIO_START_TIMEOUT_MS = 5000;
  * @param {(error: Error) => void} onError
  */
 export async function openSamplePort(track, signal, onError) {
-  const context = new AudioContext({ sampleRate: SAMPLE_RATE });
+  const context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: 0 });
   signal.addEventListener("abort", () => context.close());
   await context.audioWorklet.addModule(new URL("microphone-worklet.js", import.meta.url));
   if (signal.aborted) return null;

@@ -2,6 +2,9 @@
 
 /** @import { Frame } from "./frame-socket.js" */
 
+/** Half an animation frame, so that a picture is drawn in the one that is nearest to its time. */
+const DRAW_LEAD_MS = 8;
+
 export class PictureQueue {
   /**
    * The frame on the canvas.
@@ -64,7 +67,7 @@ export class PictureQueue {
 
   #drawDuePicture = () => {
     this.#skipOverduePictures();
-    const entry = this.oldestDueTime <= performance.now() ? this.#entries.shift() : undefined;
+    const entry = this.oldestDueTime <= performance.now() + DRAW_LEAD_MS ? this.#entries.shift() : undefined;
     this.#animationRequest = this.#entries.length > 0 ? requestAnimationFrame(this.#drawDuePicture) : 0;
     if (!entry) return;
     const { picture, frame } = entry;

@@ -18,8 +18,8 @@ const FROZEN_SILENCE_MS = 600;
 const BANNER_HOLD_MS = 500;
 /** Frames that are captured this often are drawn evenly and with their sound, and all others at once. */
 const MAX_FILM_INTERVAL_MS = 70;
-/** A film trails its sound by this, within the limit of lip sync, so that the frames behind a keyframe are in time. */
-const FILM_MARGIN_MS = 60;
+/** A film is drawn this much before its sound. Viewers notice a picture that trails far sooner than one that leads. */
+const FILM_LEAD_MS = 20;
 
 /** @typedef {{image: HTMLImageElement | HTMLCanvasElement, page: number}} OwnPage */
 
@@ -141,7 +141,7 @@ export class Stage {
       this.#player =
         speaker &&
         new PicturePlayer(speaker.grant, "screen", this.#canvas, {
-          getDelay: (interval) => (interval < MAX_FILM_INTERVAL_MS ? this.#audio.totalDelayMs + FILM_MARGIN_MS : 0),
+          getDelay: (interval) => (interval < MAX_FILM_INTERVAL_MS ? this.#audio.totalDelayMs - FILM_LEAD_MS : 0),
           onDraw: () => this.#renderPicture(),
         });
       this.#confirmedTime = -Infinity;
