@@ -9,10 +9,12 @@ mod deck;
 mod disk;
 pub mod explore;
 mod files;
+mod host;
 mod lesson;
 mod log_output;
 mod player;
 mod process;
+mod replay;
 mod simulation;
 mod video_file;
 

@@ -1,34 +1,30 @@
-//! Advances the channel, the processes and the scenario's steps in windows of virtual time.
+//! Advances the channel, the hosts and the scenario's steps in windows of virtual time.
 //!
 //! No station can affect another within the channel delay. In a shorter window each process
 //! therefore runs by itself, and the processes of a large scenario run in parallel.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lectern_bus::model::Channel;
-use lectern_proto::{Checkpoint, StationConfig};
-use lectern_station::Clock;
 use lectern_trace::scenario::{Disk, Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
-    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, FileObserver, KEY_FILE_NAME,
-    LogSource, MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
-    RunnerRecord, SECOND, StationIndex, get_station_log_path,
+    BUS_LOG_FILE_NAME, BusLogWriter, Evidence, KEY_FILE_NAME, LogSource, MILLISECOND, Micros,
+    ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, StationIndex,
 };
-use lectern_types::Command;
 use lectern_wire::NetworkKey;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::clip::preload_clips;
-use crate::disk::{HostClocks, StationDisks};
-use crate::files::ProcessFiles;
-use crate::lesson::{LessonDisk, ProcessLesson};
+use crate::host::{Environment, Host, Peer};
 use crate::log_output::LogOutput;
-use crate::process::Process;
+use crate::replay::{
+    Script, UnexpectedTransmission, Window, replay_station, select_replayed_stations,
+};
 
 const MAX_WINDOW: Micros = 100 * MILLISECOND;
 /// On a channel with a shorter delay, packets arrive up to this late.
@@ -37,6 +33,8 @@ const MIN_WINDOW: Micros = 100;
 const DRAIN_MARGIN: Duration = Duration::from_millis(200);
 /// The fewest processes that are worth a task of the thread pool.
 const MIN_PROCESSES_PER_TASK: usize = 12;
+/// The stations that are replayed between two reports of progress.
+const REPLAY_BATCH_SIZE: usize = 1024;
 
 /// The parameters of [`simulate_scenario`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,7 +45,8 @@ pub struct SimulationConfig<'a> {
     pub output_directory: Option<&'a Path>,
 }
 
-/// Plays `scenario` on the current Rayon pool, calling `report_progress` with the virtual time.
+/// Plays `scenario` on the current Rayon pool. It calls `report_progress` with the mean virtual time
+/// of the stations.
 pub fn simulate_scenario(
     scenario: &Scenario,
     config: SimulationConfig,
@@ -58,96 +57,112 @@ pub fn simulate_scenario(
         "`input` starts real encoders, which cannot run in virtual time; use `lectern run`"
     );
     preload_clips(scenario)?;
-    let run_info = scenario.to_run_info(config.title.into(), true);
-    let window = run_info.channel_delay.clamp(MIN_WINDOW, MAX_WINDOW);
-    let mut simulation = Simulation::new(scenario, config.output_directory)?;
-    for (index, setup) in simulation.timeline.initial_stations().to_vec() {
-        simulation.start_process(index, &setup)?;
+    play_scenario(
+        scenario,
+        config,
+        &select_replayed_stations(scenario),
+        &mut report_progress,
+    )
+}
+
+/// If a station of `is_replayed` transmits after all, the run starts again without a replay.
+fn play_scenario(
+    scenario: &Scenario,
+    config: SimulationConfig,
+    is_replayed: &[bool],
+    report_progress: &mut dyn FnMut(Duration),
+) -> Result<Evidence> {
+    let environment = Environment {
+        scenario,
+        output_directory: config.output_directory,
+        key: NetworkKey::from_bytes(ChaCha8Rng::seed_from_u64(scenario.seed).random()),
+        empty_disks: Default::default(),
+    };
+    let mut simulation = Simulation::new(&environment, is_replayed)?;
+    simulation.run_timeline(config.title, report_progress)?;
+    match simulation.finish_evidence(report_progress) {
+        Err(error) if error.is::<UnexpectedTransmission>() => play_scenario(
+            scenario,
+            config,
+            &vec![false; is_replayed.len()],
+            report_progress,
+        ),
+        result => result,
     }
-    simulation.log_event(RunnerEvent::Start(run_info));
-    while simulation.get_elapsed() < scenario.duration {
-        while let Some(step) = simulation.timeline.poll_step(simulation.get_elapsed()) {
-            simulation.execute_step(step)?;
-        }
-        let step_time = simulation
-            .timeline
-            .poll_timeout()
-            .unwrap_or(scenario.duration);
-        simulation.run_window(round_up_to_micros(step_time).min(simulation.time + window))?;
-        report_progress(simulation.get_elapsed());
-    }
-    simulation.log_event(RunnerEvent::End);
-    while simulation.get_elapsed()
-        < scenario.duration + scenario.stations.playout_delay() + DRAIN_MARGIN
-    {
-        simulation.run_window(simulation.time + window)?;
-    }
-    simulation.finish_evidence()
 }
 
 struct Simulation<'a> {
-    scenario: &'a Scenario,
-    output_directory: Option<&'a Path>,
+    environment: &'a Environment<'a>,
     time: Micros,
-    key: NetworkKey,
     timeline: Timeline,
     channel: Channel,
-    /// The running process of each station.
-    processes: Vec<Option<Box<Process>>>,
-    /// One for each station, in a scenario with files.
-    file_observers: Vec<FileObserver>,
-    empty_disks: StationDisks,
-    /// What each station's last process left.
-    disks: Vec<StationDisks>,
-    /// What each station had at its last `save_disk`.
-    saved_disks: Vec<StationDisks>,
-    /// What the last process of each station index and name left in memory, and when that expires.
-    checkpoints: BTreeMap<(usize, String), (Checkpoint, Micros)>,
-    host_clocks: Vec<HostClocks>,
-    /// Whether each station's next process is the first after a boot.
-    reboot_flags: Vec<bool>,
-    start_counts: Vec<u32>,
+    /// The stations that run now, and their indices in ascending order.
+    hosts: Vec<Host<'a>>,
+    host_indices: Vec<usize>,
+    /// The stations that run afterwards, by index, and the record for them.
+    scripts: BTreeMap<usize, Script>,
+    windows: Vec<Window>,
     last_step_times: Vec<Option<Micros>>,
-    /// The event and station indices of the listed refusals, so that a movement is listed once.
-    refusals: BTreeSet<(usize, usize)>,
     bus_log: BusLogWriter<LogOutput>,
     runner_log: RunnerLogWriter<LogOutput>,
-    station_logs: BTreeMap<ProcessId, LogSource>,
-    /// What each recording process left, which is read at the end, in parallel.
-    ended_lessons: Vec<(ProcessId, LessonDisk)>,
 }
 
 impl<'a> Simulation<'a> {
-    fn new(scenario: &'a Scenario, output_directory: Option<&'a Path>) -> Result<Self> {
-        let create_log =
-            |name| LogOutput::create(output_directory.map(|directory| directory.join(name)));
-        let empty_disks = StationDisks::default();
+    fn new(environment: &'a Environment<'a>, is_replayed: &[bool]) -> Result<Self> {
+        let scenario = environment.scenario;
+        let create_log = |name| {
+            LogOutput::create((environment.output_directory).map(|directory| directory.join(name)))
+        };
+        let (replayed_indices, host_indices): (Vec<_>, Vec<_>) =
+            (0..scenario.station_count).partition(|&index| is_replayed[index]);
         Ok(Self {
-            scenario,
-            output_directory,
+            environment,
             time: 0,
-            key: NetworkKey::from_bytes(ChaCha8Rng::seed_from_u64(scenario.seed).random()),
             timeline: Timeline::new(scenario),
             channel: Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0),
-            processes: (0..scenario.station_count).map(|_| None).collect(),
-            file_observers: (0..scenario.station_count as StationIndex)
-                .filter(|_| scenario.has_files())
-                .map(FileObserver::create)
-                .collect::<Result<_, _>>()?,
-            disks: vec![empty_disks.clone(); scenario.station_count],
-            saved_disks: vec![empty_disks.clone(); scenario.station_count],
-            empty_disks,
-            checkpoints: BTreeMap::new(),
-            host_clocks: vec![HostClocks::default(); scenario.station_count],
-            reboot_flags: vec![false; scenario.station_count],
-            start_counts: vec![0; scenario.station_count],
+            hosts: (host_indices.iter())
+                .map(|&index| Host::new(environment, index as StationIndex))
+                .collect::<Result<_>>()?,
+            host_indices,
+            scripts: (replayed_indices.into_iter())
+                .map(|index| (index, Script::default()))
+                .collect(),
+            windows: Vec::new(),
             last_step_times: vec![None; scenario.station_count],
-            refusals: BTreeSet::new(),
             bus_log: BusLogWriter::new(create_log(BUS_LOG_FILE_NAME)?),
             runner_log: RunnerLogWriter::new(create_log(RUNNER_LOG_FILE_NAME)?),
-            station_logs: BTreeMap::new(),
-            ended_lessons: Vec::new(),
         })
+    }
+
+    fn run_timeline(
+        &mut self,
+        title: &str,
+        report_progress: &mut dyn FnMut(Duration),
+    ) -> Result<()> {
+        let scenario = self.environment.scenario;
+        let run_info = scenario.to_run_info(title.into(), true);
+        let window = run_info.channel_delay.clamp(MIN_WINDOW, MAX_WINDOW);
+        for (index, setup) in self.timeline.initial_stations().to_vec() {
+            self.start_initial_process(index, setup)?;
+        }
+        self.log_event(RunnerEvent::Start(run_info));
+        while self.get_elapsed() < scenario.duration {
+            while let Some(step) = self.timeline.poll_step(self.get_elapsed()) {
+                self.execute_step(step)?;
+            }
+            let step_time = self.timeline.poll_timeout().unwrap_or(scenario.duration);
+            self.run_window(round_up_to_micros(step_time).min(self.time + window))?;
+            report_progress(
+                self.get_elapsed() * self.hosts.len() as u32 / scenario.station_count as u32,
+            );
+        }
+        self.log_event(RunnerEvent::End);
+        while self.get_elapsed()
+            < scenario.duration + scenario.stations.playout_delay() + DRAIN_MARGIN
+        {
+            self.run_window(self.time + window)?;
+        }
+        Ok(())
     }
 
     fn get_elapsed(&self) -> Duration {
@@ -155,10 +170,34 @@ impl<'a> Simulation<'a> {
     }
 
     fn log_event(&mut self, event: RunnerEvent) {
-        self.runner_log.append(&RunnerRecord {
-            time: self.time,
-            event,
-        });
+        let time = self.time;
+        self.runner_log.append(&RunnerRecord { time, event });
+    }
+
+    fn find_host(&self, station_index: usize) -> Option<&Host<'a>> {
+        Some(&self.hosts[self.host_indices.binary_search(&station_index).ok()?])
+    }
+
+    /// Calls `run` with the host of a station that runs now, and logs what it did.
+    fn run_on_host(
+        &mut self,
+        station_index: usize,
+        run: impl FnOnce(&mut Host) -> Result<()>,
+    ) -> Result<()> {
+        let host = &mut self.hosts[self
+            .host_indices
+            .partition_point(|&index| index < station_index)];
+        run(host)?;
+        (host.records.drain(..)).for_each(|record| self.runner_log.append(&record));
+        Ok(())
+    }
+
+    fn start_initial_process(&mut self, index: usize, setup: StationSetup) -> Result<()> {
+        match self.scripts.get_mut(&index) {
+            Some(script) => script.initial_setup = Some(setup),
+            None => self.run_on_host(index, |host| host.start_process(&setup, None))?,
+        }
+        Ok(())
     }
 
     fn run_window(&mut self, end: Micros) -> Result<()> {
@@ -166,325 +205,164 @@ impl<'a> Simulation<'a> {
         let broadcasts = Vec::from_iter(std::iter::from_fn(|| {
             self.channel.poll_broadcast_ahead(self.time, end - 1)
         }));
-        let processes = self
-            .processes
+        (self
+            .hosts
             .par_iter_mut()
-            .with_min_len(MIN_PROCESSES_PER_TASK);
-        processes
-            .flatten_iter()
-            .try_for_each(|process| process.run_until(end, &broadcasts))?;
+            .with_min_len(MIN_PROCESSES_PER_TASK))
+        .try_for_each(|host| host.run_window(end, &broadcasts))?;
+        if !self.scripts.is_empty() {
+            self.windows.push((end, broadcasts));
+        }
 
         let mut transmits = Vec::new();
-        for process in self.processes.iter_mut().flatten() {
-            let station = process.id.station;
-            transmits.extend(
-                process
-                    .transmits
-                    .drain(..)
-                    .map(|(time, transmit)| (time, station, transmit)),
-            );
-            if let Some((_, grant_time)) = process.grant {
-                let elapsed = Duration::from_micros(grant_time.max(self.time) as u64);
-                self.timeline.handle_grant(station as usize, elapsed);
+        for host in &mut self.hosts {
+            if let Some(process) = &mut host.process {
+                let station = process.id.station;
+                let own_transmits = process.transmits.drain(..);
+                transmits.extend(own_transmits.map(|(time, transmit)| (time, station, transmit)));
+                if let Some((_, grant_time)) = process.grant {
+                    let elapsed = Duration::from_micros(grant_time.max(self.time) as u64);
+                    self.timeline.handle_grant(station as usize, elapsed);
+                }
             }
+            host.end_window()?;
+            (host.records.drain(..)).for_each(|record| self.runner_log.append(&record));
         }
         transmits.sort_by_key(|&(time, ..)| time);
         for (time, station, transmit) in transmits {
             self.channel
                 .send_packet(time, station, transmit.slot, transmit.datagram);
         }
-        self.channel
-            .drain_records()
-            .for_each(|record| self.bus_log.append(&record));
+        (self.channel.drain_records()).for_each(|record| self.bus_log.append(&record));
         self.time = end;
-        for index in 0..self.processes.len() {
-            self.finish_shutdown(index, end)?;
-        }
-        let observers = self.file_observers.iter_mut();
-        for event in Vec::from_iter(observers.flat_map(FileObserver::poll_events)) {
-            self.log_event(event);
-        }
         Ok(())
     }
 
     fn execute_step(&mut self, timed_step: TimedStep) -> Result<()> {
-        let TimedStep {
-            station_index,
-            event_index,
-            step,
-            refusal,
-            ..
-        } = timed_step;
+        let index = timed_step.station_index;
         // A packet can be sent between two steps of a station, so the evidence must tell their times apart.
-        if self.last_step_times[station_index] == Some(self.time) {
+        if self.last_step_times[index] == Some(self.time) {
             self.run_window(self.time + 1)?;
         }
-        self.last_step_times[station_index] = Some(self.time);
-        let action = step.action_name();
-        let refusal = match refusal {
-            Some(refusal) => Some(refusal.to_string()),
-            None => self.apply_step(station_index, step)?,
-        };
-        if let Some(reason) = refusal.filter(|_| self.refusals.insert((event_index, station_index)))
-        {
-            let station = station_index as StationIndex;
-            self.log_event(RunnerEvent::Refusal {
-                station,
-                action: action.into(),
-                reason,
-            });
-        }
-        Ok(())
-    }
-
-    /// Returns the reason if the station refuses the step.
-    fn apply_step(&mut self, index: usize, step: Step) -> Result<Option<String>> {
-        let (time, station) = (self.time, index as StationIndex);
-        match step {
+        self.last_step_times[index] = Some(self.time);
+        let mut peer = Peer::default();
+        match timed_step.step {
             Step::LinkFault(fault, duration) => {
-                self.log_event(RunnerEvent::from_link_fault(station, fault, duration));
-                self.channel.apply_fault(time, station, fault, duration);
-            }
-            Step::Start(setup) => self.start_process(index, &setup)?,
-            Step::Kill => {
-                self.log_event(RunnerEvent::Kill(station));
-                self.end_process(index)?;
-            }
-            Step::ShutDown => {
-                self.log_event(RunnerEvent::ShutDown(station));
-                self.get_process(index)?.begin_shutdown()?;
-            }
-            Step::Reboot => {
-                self.log_event(RunnerEvent::Reboot(station));
-                self.reboot_flags[index] = true;
-            }
-            Step::StepClock(step_s) => {
-                let step = (step_s * SECOND as f64) as Micros;
-                self.log_event(RunnerEvent::ClockStep(station, step));
-                self.host_clocks[index].step_sum_s += step_s;
-                if let Some(process) = &mut self.processes[index] {
-                    process.step_wall_clock(step_s)?;
-                }
-            }
-            Step::SaveDisk => {
-                self.log_event(RunnerEvent::SaveDisk(station));
-                self.saved_disks[index] = self.copy_disk(index);
-            }
-            Step::Pause => {
-                self.log_event(RunnerEvent::Pause(station));
-                self.get_process(index)?.pause();
-            }
-            Step::Resume => {
-                self.log_event(RunnerEvent::Resume(station));
-                self.get_process(index)?.resume()?;
-            }
-            Step::SetScreen(settings) => {
-                self.log_event(RunnerEvent::from_screen_settings(station, &settings));
-                self.get_process(index)?.set_screen(settings)?;
-            }
-            Step::SetCamera(camera) => {
-                self.get_process(index)?.set_camera(camera.clone())?;
-                self.log_event(RunnerEvent::SetCamera { station, camera });
-            }
-            Step::TurnPage(target) => match self.get_process(index)?.turn_page(target)? {
-                // The conversion to the station's clock and back can lose 1 µs.
-                Ok(true) => self.runner_log.append(&RunnerRecord {
-                    time: time - 1,
-                    event: RunnerEvent::PageTurn {
-                        station,
-                        latency: 1,
-                    },
-                }),
-                Ok(false) => {}
-                Err(refusal) => return Ok(Some(refusal.to_string())),
-            },
-            Step::SendFile(file, repeat) => {
-                self.log_event(RunnerEvent::Command {
-                    station,
-                    command: CommandSummary::SendFile(file, repeat),
-                    latency: 0,
-                });
-                self.get_process(index)?.send_file(file, repeat)?;
+                (self.channel).apply_fault(self.time, index as StationIndex, fault, duration)
             }
             Step::HandOverPresenter(target) => {
-                return match self.processes[target]
-                    .as_ref()
-                    .and_then(|process| process.grant)
-                {
-                    Some((grant, _)) => {
-                        self.submit_command(index, Command::HandOverPresenter(grant.slot))
-                    }
-                    None => Ok(Some(format!("station {target} holds no slot"))),
-                };
+                peer.slot = self.find_host(target).and_then(Host::get_held_slot)
             }
-            Step::RemoveQuestion => {
-                return match self.get_process(index)?.build_removal_command() {
-                    Ok(command) => self.submit_command(index, command),
-                    Err(refusal) => Ok(Some(refusal.to_string())),
-                };
-            }
-            Step::Seminar(action, seed) => {
-                let view = self.get_process(index)?.build_seminar_view();
-                return match action.build_command(&view, seed) {
-                    Ok(command) => {
-                        command.map_or(Ok(None), |command| self.submit_command(index, command))
-                    }
-                    Err(refusal) => Ok(Some(refusal.to_string())),
-                };
-            }
-            step => {
-                return self
-                    .submit_command(index, step.to_command().context("the step has no command")?);
-            }
+            Step::Start(StationSetup {
+                disk: Disk::CopyOf(source),
+                ..
+            }) if source != index => peer.disks = self.find_host(source).map(Host::copy_disks),
+            _ => {}
         }
-        Ok(None)
-    }
-
-    fn submit_command(&mut self, index: usize, command: Command) -> Result<Option<String>> {
-        let event = RunnerEvent::Command {
-            station: index as StationIndex,
-            command: (&command).into(),
-            latency: 0,
-        };
-        let answer = self.get_process(index)?.execute_command(command)?;
-        Ok(answer
-            .map(|()| self.log_event(event))
-            .err()
-            .map(|error| error.to_string()))
-    }
-
-    fn get_process(&mut self, index: usize) -> Result<&mut Process> {
-        self.processes[index]
-            .as_deref_mut()
-            .with_context(|| format!("station {index} has no process"))
-    }
-
-    fn start_process(&mut self, index: usize, setup: &StationSetup) -> Result<()> {
-        self.finish_shutdown(index, Micros::MAX)?;
-        if std::mem::take(&mut self.reboot_flags[index]) {
-            self.host_clocks[index].boot_time = self.time;
-            self.checkpoints.retain(|key, _| key.0 != index);
-        }
-        let id = ProcessId {
-            station: index as StationIndex,
-            generation: self.start_counts[index],
-        };
-        self.start_counts[index] += 1;
-        let mut config = StationConfig::new(setup.name.as_str(), self.key.clone().into());
-        config.media.slot_rate_kbps = self.scenario.channel.slot_rate_kbps;
-        config.media.playout_delay = self.scenario.stations.playout_delay();
-        config.source_id_bits = self.scenario.stations.source_id_bits.into();
-        config.source_id_seed = Some(setup.source_id_seed);
-        // `media_seed` differs between all processes, clones included, like a seed from the operating system.
-        let seed = ChaCha8Rng::seed_from_u64(setup.media_seed).random();
-        let log = LogOutput::create(
-            self.output_directory
-                .map(|directory| get_station_log_path(directory, id)),
-        )?;
-        self.log_event(RunnerEvent::Spawn {
-            process: id,
-            name: setup.name.clone(),
-        });
-        // A simulated sender is never too slow for its preferred codec.
-        let codec = self.scenario.stations.codec.get_preferred_codec();
-        let checkpoint = (self.checkpoints.remove(&(index, setup.name.clone())))
-            .filter(|&(_, deadline)| self.time < deadline);
-        let mut clock = Clock::starting_at(self.time, setup.clock_drift_ppm, setup.clock_offset_s);
-        if let Some((checkpoint, deadline)) = &checkpoint {
-            clock = clock.with_reading(*deadline, checkpoint.get_deadline());
-        }
-        let mut process = Process::new(id, config, setup, codec, seed, log, (self.time, clock));
-        if let Some((checkpoint, _)) = checkpoint {
-            process.restore_checkpoint(checkpoint);
-        }
-        let disks = match setup.disk {
-            Disk::Empty => self.empty_disks.clone(),
-            Disk::Own => self.copy_disk(index),
-            Disk::Saved => self.saved_disks[index].clone(),
-            Disk::CopyOf(source_index) => self.copy_disk(source_index),
-        };
-        self.log_event(RunnerEvent::MountDisk(id.station, setup.disk));
-        process.mount_disk(disks.state, self.host_clocks[index], setup)?;
-        if self.scenario.stations.is_recording {
-            let is_repairer = self.scenario.stations.repairer.contains(&index);
-            process.open_lesson(disks.lesson, is_repairer);
-        }
-        process.files = (self.file_observers.get(index))
-            .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))
-            .transpose()?;
-        self.processes[index] = Some(Box::new(process));
-        Ok(())
-    }
-
-    fn copy_disk(&self, index: usize) -> StationDisks {
-        let Some(process) = &self.processes[index] else {
-            return self.disks[index].clone();
-        };
-        StationDisks {
-            state: process.disk.image.clone(),
-            lesson: (process.lesson.as_ref())
-                .map_or_else(|| self.empty_disks.lesson.clone(), ProcessLesson::copy_disk),
-        }
-    }
-
-    /// Ends the process of the station `index` if it is shutting down, with an `exit_time` up to `deadline`.
-    fn finish_shutdown(&mut self, index: usize, deadline: Micros) -> Result<()> {
-        if let Some(process) = &mut self.processes[index]
-            && process.exit_time.is_some_and(|time| time <= deadline)
-        {
-            process.flush_disk();
-            self.log_event(RunnerEvent::Kill(index as StationIndex));
-            self.end_process(index)?;
+        match self.scripts.get_mut(&index) {
+            Some(script) => script.steps.push((self.windows.len(), timed_step)),
+            None => self.run_on_host(index, |host| host.execute_step(timed_step, peer))?,
         }
         Ok(())
     }
 
-    fn end_process(&mut self, index: usize) -> Result<()> {
-        self.disks[index] = self.copy_disk(index);
-        if let Some(mut process) = self.processes[index].take() {
-            if process.lesson.is_some() {
-                (self.ended_lessons).push((process.id, self.disks[index].lesson.clone()));
-            }
-            self.checkpoints.extend(
-                process
-                    .take_checkpoint()
-                    .map(|entry| ((index, process.disk.station_name.clone()), entry)),
-            );
-            self.station_logs.insert(process.id, process.finish_log()?);
-        }
-        Ok(())
-    }
-
-    fn finish_evidence(mut self) -> Result<Evidence> {
-        for process in self.processes.iter_mut().flatten() {
-            process.lesson.iter_mut().for_each(ProcessLesson::commit);
-        }
-        (0..self.processes.len()).try_for_each(|index| self.end_process(index))?;
-        let events: Vec<_> = (self.ended_lessons.par_iter())
-            .map(|(id, disk)| RunnerEvent::StoredLesson(*id, disk.list_stored_ranges()))
-            .collect();
-        events.into_iter().for_each(|event| self.log_event(event));
+    fn finish_evidence(mut self, report_progress: &mut dyn FnMut(Duration)) -> Result<Evidence> {
+        let station_logs = self.finish_stations(report_progress)?;
         while let Some(time) = self.channel.poll_timeout() {
             self.channel.poll_broadcast(time);
         }
-        self.channel
-            .drain_records()
-            .for_each(|record| self.bus_log.append(&record));
-        let network_key = self.key.to_hex();
-        if let Some(directory) = self.output_directory {
+        (self.channel.drain_records()).for_each(|record| self.bus_log.append(&record));
+        let network_key = self.environment.key.to_hex();
+        if let Some(directory) = self.environment.output_directory {
             std::fs::write(directory.join(KEY_FILE_NAME), &network_key)?;
         }
         Ok(Evidence {
             network_key,
             bus_log: self.bus_log.finish()?.into_source()?,
             runner_log: self.runner_log.finish()?.into_source()?,
-            station_logs: self.station_logs,
+            station_logs,
             observer_logs: Vec::new(),
             recordings: Default::default(),
         })
+    }
+
+    /// Ends the running stations and replays the others. Returns the logs of all processes.
+    fn finish_stations(
+        &mut self,
+        report_progress: &mut dyn FnMut(Duration),
+    ) -> Result<BTreeMap<ProcessId, LogSource>> {
+        let (environment, mut hosts) = (self.environment, std::mem::take(&mut self.hosts));
+        hosts.par_iter_mut().try_for_each(Host::finish_run)?;
+        let mut scripts = std::mem::take(&mut self.scripts).into_iter();
+        while scripts.len() > 0 {
+            let batch = Vec::from_iter(scripts.by_ref().take(REPLAY_BATCH_SIZE));
+            let replayed_hosts = batch
+                .into_par_iter()
+                .with_max_len(1)
+                .map(|(index, script)| {
+                    let mut host = Host::new(environment, index as StationIndex)?;
+                    replay_station(&mut host, script, &self.windows).map(|()| host)
+                });
+            hosts.extend(replayed_hosts.collect::<Result<Vec<_>>>()?);
+            let scenario = environment.scenario;
+            report_progress(scenario.duration * hosts.len() as u32 / scenario.station_count as u32);
+        }
+        let mut station_logs = BTreeMap::new();
+        for host in hosts {
+            (host.records.iter()).for_each(|record| self.runner_log.append(record));
+            station_logs.extend(host.station_logs);
+        }
+        Ok(station_logs)
     }
 }
 
 fn round_up_to_micros(time: Duration) -> Micros {
     time.as_nanos().div_ceil(1000) as Micros
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SCENARIO: &str = r#"
+        duration_s = 20
+        station_count = 6
+        stations.is_recording = true
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = ["audio"] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 7, stations = 1, action = "ask_question", bytes = 20 },
+          { at_s = 8, stations = "2-3", action = "kill", restart_after_s = 2, keep_disk = true },
+          { at_s = 9, stations = 3, action = "pause", duration_s = 1 },
+          { at_s = 11, stations = "2,4", spread_s = 2, action = "pause", duration_s = 1 },
+          { at_s = 12, stations = 4, action = "cut", duration_s = 3 },
+          { at_s = 12, stations = 5, action = "start" },
+          { at_s = 15, stations = 3, action = "shut_down", restart_after_s = 1 },
+        ]"#;
+
+    #[test]
+    fn replay_changes_no_log_of_a_station_even_if_it_transmits() {
+        let scenario = Scenario::parse(SCENARIO).unwrap();
+        let [expected, replayed, restarted] = [6, 2, 1].map(|first_replayed_index| {
+            let is_replayed = Vec::from_iter((0..6).map(|index| index >= first_replayed_index));
+            play_scenario(
+                &scenario,
+                SimulationConfig::default(),
+                &is_replayed,
+                &mut drop,
+            )
+            .unwrap()
+        });
+        assert!(restarted == expected);
+        assert!(
+            replayed.station_logs == expected.station_logs && replayed.bus_log == expected.bus_log
+        );
+        let [expected, replayed] =
+            [expected, replayed].map(|evidence| lectern_check::check_evidence(&evidence).unwrap());
+        assert_eq!(
+            (replayed.promises, replayed.metrics),
+            (expected.promises, expected.metrics)
+        );
+        assert_eq!(replayed.refused_actions, expected.refused_actions);
+    }
 }

@@ -40,10 +40,10 @@ impl Receiver {
         if self.draw_bernoulli(self.get_loss_percent()) || time < self.outage_end {
             return Reception::NONE;
         }
-        Reception {
-            copy_count: 1 + u8::from(self.draw_bernoulli(settings.duplicate_percent)),
-            is_corrupt: self.draw_bernoulli(settings.corrupt_percent),
-        }
+        Reception::new(
+            self.draw_bernoulli(settings.duplicate_percent),
+            self.draw_bernoulli(settings.corrupt_percent),
+        )
     }
 }
 
@@ -200,7 +200,7 @@ impl Downlinks {
         let mut reordered = None;
         for (index, receiver) in self.receivers.iter_mut().enumerate() {
             let reception = receiver.draw_reception(time, &self.settings);
-            if reception == Reception::NONE || reception.is_corrupt {
+            if reception == Reception::NONE || reception.is_corrupt() {
                 packet
                     .lost_by
                     .push(self.first_station + index as StationIndex);

@@ -8,18 +8,24 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 pub const REORDER_DELAY: Micros = 10 * MILLISECOND;
 const MAX_FLIPPED_BIT_COUNT: usize = 4;
 
-/// The outcome of a packet at one station.
+/// The outcome of a packet at one station. It takes one byte, because a simulation keeps billions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Reception {
-    pub copy_count: u8,
-    pub is_corrupt: bool,
-}
+pub(super) struct Reception(u8);
 
 impl Reception {
-    pub const NONE: Self = Self {
-        copy_count: 0,
-        is_corrupt: false,
-    };
+    pub const NONE: Self = Self(0);
+
+    pub fn new(is_duplicated: bool, is_corrupt: bool) -> Self {
+        Self((1 + u8::from(is_duplicated)) << 1 | u8::from(is_corrupt))
+    }
+
+    fn get_copy_count(self) -> u8 {
+        self.0 >> 1
+    }
+
+    pub fn is_corrupt(self) -> bool {
+        self.0 & 1 != 0
+    }
 }
 
 /// A packet that is due at the stations. Those that get it reordered get a second, later broadcast.
@@ -38,8 +44,8 @@ impl Broadcast {
     #[inline]
     pub fn deliver_copies(&self, receiver_index: usize, mut deliver: impl FnMut(&[u8])) {
         let reception = self.receptions[receiver_index];
-        for _ in 0..reception.copy_count {
-            if reception.is_corrupt {
+        for _ in 0..reception.get_copy_count() {
+            if reception.is_corrupt() {
                 deliver(&self.corrupt_packet(receiver_index));
             } else {
                 deliver(&self.data);
@@ -49,7 +55,7 @@ impl Broadcast {
 
     /// Returns whether the receiver at `receiver_index` gets a corrupt copy.
     pub fn is_corrupt(&self, receiver_index: usize) -> bool {
-        self.receptions[receiver_index].is_corrupt
+        self.receptions[receiver_index].is_corrupt()
     }
 
     /// Returns the packet truncated or with flipped bits.

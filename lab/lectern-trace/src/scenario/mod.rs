@@ -79,7 +79,7 @@ pub struct StationSettings {
     pub codec: CodecChoice,
     /// Index of a station that is observed through an RTP output that transcodes to H.264.
     pub transcoding_station: Option<usize>,
-    /// Whether every station of a real-process run records the seminar.
+    /// Whether every station records the seminar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_recording: bool,
     /// The stations that send repair in a free slot.
@@ -171,18 +171,19 @@ impl Scenario {
             .collect()
     }
 
-    /// Returns the stations whose user ever makes them transmit, if only to answer a poll.
+    /// Returns the stations that ever have a reason to transmit, if only to answer a poll.
     pub fn find_transmitters(&self) -> StationSet {
         let events = self
             .events
             .iter()
             .filter(|event| event.action.requires_uplink());
         (events.flat_map(|event| event.stations.iter().copied()))
+            .chain(self.stations.repairer.iter().copied())
             .filter(|&index| !self.stations.is_receive_only(index))
             .collect()
     }
 
-    /// Returns the stations that may ever hold a slot for media or for a file.
+    /// Returns the stations that may ever hold a slot for media, a file or repair.
     pub fn find_slot_holders(&self) -> StationSet {
         let events = self.events.iter().filter(|event| {
             matches!(
@@ -194,6 +195,7 @@ impl Scenario {
         });
         events
             .flat_map(|event| event.stations.iter().copied())
+            .chain(self.stations.repairer.iter().copied())
             .collect()
     }
 
