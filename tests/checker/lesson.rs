@@ -254,3 +254,14 @@ fn only_a_repairer_or_a_recording_speaker_may_transmit_without_a_request() {
     records.get_run_info().repairers = vec![2];
     records.assert_violation("silent_receivers", "had not asked for the floor");
 }
+
+#[test]
+fn delivery_of_what_followed_a_missed_request_violates_the_promise() {
+    let mut records =
+        Records::simulate_control(include_str!("../../scenarios/lesson/guest-outage.toml"));
+    let report = records.build_report();
+    let guest_tenure = report.tenures.iter().find(|tenure| tenure.station == 1);
+    let slot = guest_tenure.unwrap().slot.unwrap();
+    records.add_command(0, 22.0, CommandSummary::AskSpeaker(slot));
+    records.assert_violation("lesson_integrity", "missed the presenter's request");
+}

@@ -308,7 +308,7 @@ pub enum CommandSummary {
     ClearQuestions,
     /// See [`ChairCommand::UndoDismissal`].
     UndoDismissal,
-    /// A request to a speaker or another change of the poll's phase, whose effect the station logs show.
+    /// The end of a request to a speaker, or another change of the poll's phase, whose effect the station logs show.
     OtherChairCommand,
     /// Sends a file, and repeats it for the given time or the default one.
     SendFile(GeneratedFile, Option<Duration>),
@@ -318,6 +318,8 @@ pub enum CommandSummary {
     OpenPoll,
     /// [`ChairCommand::SetPollPhase`] with the last phase.
     RemovePoll(PollId),
+    /// Asks the holder of a slot to mute or to release.
+    AskSpeaker(Slot),
 }
 
 impl From<&Command> for CommandSummary {
@@ -349,6 +351,7 @@ impl From<&Command> for CommandSummary {
                 ChairCommand::UndoDismissal => Self::UndoDismissal,
                 ChairCommand::OpenPoll { .. } => Self::OpenPoll,
                 ChairCommand::SetPollPhase(id, PollPhase::Removed) => Self::RemovePoll(id),
+                ChairCommand::AskSpeaker(slot, Some(_)) => Self::AskSpeaker(slot),
                 ChairCommand::AskSpeaker(..) | ChairCommand::SetPollPhase(..) => {
                     Self::OtherChairCommand
                 }

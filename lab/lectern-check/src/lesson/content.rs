@@ -10,7 +10,7 @@ use super::logs::{Logs, RecordIndex};
 use crate::metrics::{Mean, Samples};
 use crate::terms::FRESHNESS_LIMIT;
 use crate::time_set::{FOREVER, TimeSet};
-use crate::truth::{Grant, GrantIndex, Source, Truth};
+use crate::truth::{Grant, GrantIndex, Process, Source, Truth};
 
 /// The time before the end of the run or a speaker's death whose frames need not have arrived.
 const END_MARGIN: Micros = 2 * SECOND;
@@ -122,14 +122,18 @@ impl Content {
 }
 
 /// Returns the instants at which the holder of `grant` had `kind` on air, whatever its links did.
-/// A speaker's death excuses its last moments, and the outage of its uplink in which it died.
 fn find_on_air_times(truth: &Truth, grant: &Grant, kind: MediaKind) -> TimeSet {
     let holder = truth.get_holder(grant);
-    let mut end = holder.lifetime.end - END_MARGIN;
-    if holder.lifetime.end < truth.run.end {
-        let outages = &truth.get_link(holder.id.station).uplink_outages;
-        let outage = outages.find_overlapping(&(end..holder.lifetime.end)).next();
-        end = outage.map_or(end, |outage| outage.start - END_MARGIN);
-    }
-    holder.find_source_request_times(kind, &(grant.held.start..grant.held.end.min(end)))
+    let end = grant.held.end.min(find_due_end(truth, holder));
+    holder.find_source_request_times(kind, &(grant.held.start..end))
+}
+
+/// Returns the time from which what `speaker` captured is excused: its last moments, and the outage
+/// of its uplink in which it died.
+pub fn find_due_end(truth: &Truth, speaker: &Process) -> Micros {
+    let last_moments = speaker.lifetime.end - END_MARGIN..speaker.lifetime.end;
+    let outages = &truth.get_link(speaker.id.station).uplink_outages;
+    let outage = outages.find_overlapping(&last_moments).next();
+    let fatal_outage = outage.filter(|_| speaker.lifetime.end < truth.run.end);
+    fatal_outage.map_or(last_moments.start, |outage| outage.start - END_MARGIN)
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use lectern_trace::{AppendedContent, AppendedRecord, CommandSummary, MILLISECOND, Micros};
 use lectern_types::{FrameIndex, Layer, LogId, MediaKind};
 
+use super::content::find_due_end;
 use crate::findings::{Check, Findings};
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::{GrantIndex, Process, ProcessIndex, Truth};
@@ -32,6 +33,8 @@ pub struct Log {
     pub layer: Layer,
     pub speaker: ProcessIndex,
     pub records: Range<RecordIndex>,
+    /// The time from which its records need not arrive.
+    pub due_end: Micros,
 }
 
 /// Every log of a run.
@@ -49,12 +52,14 @@ impl Logs {
         for (speaker, sender) in truth.senders.iter().enumerate() {
             let process = &truth.run.processes[speaker];
             let on_air_times = MediaKind::ALL.map(|kind| find_permitted_times(process, kind));
+            let due_end = find_due_end(truth, process);
             let mut records = Vec::from_iter(&sender.appended_records);
             records.sort_by_key(|(_, record)| record.log);
             for &(time, record) in records {
-                let result = (logs.add_record(speaker, time, &record)).and_then(|index| {
-                    logs.match_frame(truth, (speaker, &on_air_times), &record, index)
-                });
+                let result =
+                    (logs.add_record((speaker, due_end), time, &record)).and_then(|index| {
+                        logs.match_frame(truth, (speaker, &on_air_times), &record, index)
+                    });
                 findings.check_sample(Check::LessonIntegrity, time, result.is_ok(), || {
                     format!(
                         "{} appended {:?} at offset {} of {}, but {}.",
@@ -89,7 +94,7 @@ impl Logs {
 
     fn add_record(
         &mut self,
-        speaker: ProcessIndex,
+        (speaker, due_end): (ProcessIndex, Micros),
         time: Micros,
         record: &AppendedRecord,
     ) -> Result<RecordIndex, &'static str> {
@@ -98,6 +103,7 @@ impl Logs {
             layer: record.log.layer,
             speaker,
             records: index..index,
+            due_end,
         });
         if log.speaker != speaker {
             return Err("another process had written that log");

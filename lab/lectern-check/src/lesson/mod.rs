@@ -3,6 +3,7 @@
 mod content;
 mod disk;
 mod logs;
+mod missed_requests;
 mod outages;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use rayon::prelude::*;
 use self::content::Content;
 use self::disk::DiskHistory;
 use self::logs::Logs;
+use self::missed_requests::{MissedRequest, list_missed_requests};
 pub use self::outages::{OutageCause, OutageEntry};
 use crate::CheckError;
 use crate::findings::Findings;
@@ -44,6 +46,7 @@ pub fn evaluate_lesson(truth: &Truth, evidence: &Evidence) -> Result<LessonEvalu
     }
     let logs = Logs::new(truth, &mut evaluation.findings);
     let content = Content::new(truth, &logs);
+    let requests = list_missed_requests(truth, &logs);
     let mut stations = BTreeMap::<StationIndex, Vec<ProcessIndex>>::new();
     for (index, process) in truth.run.processes.iter().enumerate() {
         if !truth.run.is_remote(process) {
@@ -51,7 +54,9 @@ pub fn evaluate_lesson(truth: &Truth, evidence: &Evidence) -> Result<LessonEvalu
         }
     }
     let evaluations: Vec<_> = (stations.par_iter())
-        .map(|(_, indices)| evaluate_station(truth, evidence, (&logs, &content), indices))
+        .map(|(_, indices)| {
+            evaluate_station(truth, evidence, (&logs, &content, &requests), indices)
+        })
         .collect::<Result<_, _>>()?;
     Ok((evaluations.into_iter()).fold(evaluation, LessonEvaluation::merge))
 }
@@ -59,7 +64,7 @@ pub fn evaluate_lesson(truth: &Truth, evidence: &Evidence) -> Result<LessonEvalu
 fn evaluate_station(
     truth: &Truth,
     evidence: &Evidence,
-    (logs, content): (&Logs, &Content),
+    (logs, content, requests): (&Logs, &Content, &[MissedRequest]),
     indices: &[ProcessIndex],
 ) -> Result<LessonEvaluation, CheckError> {
     let mut evaluation = LessonEvaluation::default();
@@ -73,6 +78,7 @@ fn evaluate_station(
     for users in indices.chunk_by(keeps_disk) {
         let disk = DiskHistory::read(truth, evidence, logs, users, &mut evaluation.findings)?;
         (evaluation.outages).extend(outages::list_outages(truth, logs, &disk));
+        missed_requests::check_disk(requests, &disk, &mut evaluation.findings);
         last_disk = Some(disk);
     }
     let is_speaker = truth

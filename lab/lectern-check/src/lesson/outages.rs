@@ -114,6 +114,7 @@ fn measure_outage<'a>(
     for log in affected_logs {
         let records = &logs.records[log.records.clone()];
         let [first, last] = [span.start - LEAD_TIME, span.end]
+            .map(|time| time.min(log.due_end))
             .map(|time| log.records.start + records.partition_point(|record| record.time < time));
         for (index, record) in (first..last).zip(&logs.records[first..last]) {
             let held_time = disk.get_held_time(index).unwrap_or(FOREVER);
