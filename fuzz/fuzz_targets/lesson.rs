@@ -15,14 +15,14 @@ use lectern_wire::lesson::repair::{
 use lectern_wire::{SMALL_BODY_BYTES, WireTime};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
-/// Pairs of an offset and a length.
-type Ranges = Vec<(u32, u16)>;
+/// The distance and the length of each span.
+type Spans = Vec<(u32, u16)>;
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
     Body(&'a [u8]),
     /// Each log is a turn, an age, and the distance and length of each span.
-    Window(u8, u16, Vec<(u8, u16, Ranges)>),
+    Window(u8, u16, Vec<(u8, u16, Spans)>),
     /// An equation of the newest window.
     Equation {
         round: u32,
