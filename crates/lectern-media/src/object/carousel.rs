@@ -34,6 +34,8 @@ pub(crate) struct Carousel {
     pass_count: u64,
     /// The `pass_count` before the current cycle.
     cycle_start: u64,
+    /// Whether the newest pass is not its object's first. New objects go first, so none is left then.
+    pub is_repeating: bool,
 }
 
 impl Carousel {
@@ -44,6 +46,7 @@ impl Carousel {
             passes: VecDeque::new(),
             pass_count: 0,
             cycle_start: 0,
+            is_repeating: false,
         }
     }
 
@@ -98,7 +101,8 @@ impl Carousel {
             && let Some(id) = self.find_next_object()
         {
             self.pass_count += 1;
-            self.objects.get_mut(&id)?.pass_index = self.pass_count;
+            let object = self.objects.get_mut(&id)?;
+            self.is_repeating = std::mem::replace(&mut object.pass_index, self.pass_count) > 0;
             let symbol_count = self.count_transfer_symbols(id) + FADE_SYMBOL_COUNT;
             self.passes.push_back((id, symbol_count));
         }

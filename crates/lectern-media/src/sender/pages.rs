@@ -20,6 +20,8 @@ const FULL_TURN_RATE_KBPS: u32 = 2000;
 const MAX_SLOW_TURN_INTERVAL: Duration = Duration::from_millis(250);
 /// The share of the idle packets that go to the carousel, at least.
 const CAROUSEL_SHARE: f64 = 0.35;
+/// Replaces it once every page has been sent. `journal/joining.md` has the trade-off.
+const REPEATING_CAROUSEL_SHARE: f64 = 0.2;
 /// A refresh of a page's smallest frame is this many times as fast while no station has it.
 const FIRST_TRANSFER_SPEEDUP: u32 = 3;
 /// The echo loss rate from which a station that joins seldom gets a whole frame of video, as
@@ -238,7 +240,11 @@ impl PageScheduler {
     /// which gets at least `repair_share` of them. With a share of 0, objects take every packet.
     pub fn select_idle(&mut self, now: LocalTime, repair_share: f64) -> Option<ObjectSelection> {
         self.repair_credit += repair_share;
-        self.carousel_credit = (self.carousel_credit + CAROUSEL_SHARE).min(2.0);
+        let carousel_share = match self.carousel.is_repeating {
+            true => REPEATING_CAROUSEL_SHARE,
+            false => CAROUSEL_SHARE,
+        };
+        self.carousel_credit = (self.carousel_credit + carousel_share).min(2.0);
         if self.repair_credit >= 1.0 {
             self.repair_credit -= 1.0;
             return None;
@@ -256,7 +262,11 @@ impl PageScheduler {
                 self.carousel_credit = (self.carousel_credit - 1.0).max(0.0);
                 (self.carousel.select_object()?, false)
             }
-            None => return None,
+            // This is still video repair for the stations that have the page.
+            None => (
+                self.refresh_ids[0].filter(|&id| self.can_combine(id))?,
+                true,
+            ),
         };
         Some(ObjectSelection {
             id,

@@ -34,6 +34,8 @@ pub struct Reception {
     slowed_screen_delay: Histogram,
     /// From the return of a slot's capacity to the output of video that was captured after it.
     video_return_delay: Histogram,
+    /// From a process's spawn to its first frame of a screen that was on air by then.
+    first_screen_delay: Histogram,
 }
 
 impl Reception {
@@ -97,6 +99,18 @@ impl Reception {
         for (loss, loss_floor) in slowed.audio_losses.into_values() {
             self.slowed_audio_loss.0.merge(loss);
             self.slowed_audio_loss.1.merge(loss_floor);
+        }
+        let spawn_time = receiver.span.start;
+        let join_span = (stream.source.active.clip(&receiver.span)).find_span(spawn_time);
+        if stream.source.kind == MediaKind::Screen
+            && let Some(span) = join_span.filter(|span| spawn_time + CONVERGENCE_LIMIT <= span.end)
+        {
+            let output_time = stream
+                .outputs
+                .first()
+                .map_or(span.end, |output| output.time);
+            self.first_screen_delay
+                .add_samples(output_time - spawn_time, 1);
         }
         if stream.source.kind == MediaKind::Video {
             for return_time in slowed_times.iter().map(|span| span.end) {
@@ -250,6 +264,7 @@ impl Reception {
         self.slowed_audio_loss.1.merge(other.slowed_audio_loss.1);
         self.slowed_screen_delay.merge(&other.slowed_screen_delay);
         self.video_return_delay.merge(&other.video_return_delay);
+        self.first_screen_delay.merge(&other.first_screen_delay);
     }
 
     pub fn to_samples(&self) -> Samples {
@@ -262,6 +277,7 @@ impl Reception {
         samples.add_durations("screen_delay_floor", &self.screen_delay_floor);
         samples.add_durations("video_freeze", &self.video_freezes);
         samples.add_durations("slowed_screen_delay", &self.slowed_screen_delay);
+        samples.add_durations("first_screen", &self.first_screen_delay);
         samples.add_durations("video_return", &self.video_return_delay);
         samples.add_mean("screen_psnr_db", self.screen_psnr_db);
         samples.add_mean("screen_chroma_psnr_db", self.screen_chroma_psnr_db);

@@ -11,7 +11,7 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 27] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 28] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
@@ -22,6 +22,7 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 27] = [
     ("video_freeze_p99_ms", "video_freeze", 99.0),
     ("transcoding_delay_p50_ms", "transcoding_delay", 50.0),
     ("transcoding_delay_p99_ms", "transcoding_delay", 99.0),
+    ("first_screen_p50_ms", "first_screen", 50.0),
     ("join_p99_ms", "join", 99.0),
     ("join_max_ms", "join", 100.0),
     ("floor_access_p50_ms", "floor_access", 50.0),
