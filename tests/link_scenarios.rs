@@ -5,7 +5,7 @@ mod support;
 use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Profile};
-use lectern_types::MediaKind;
+use lectern_types::{CodecChoice, MediaKind};
 use support::run::{assert_seeds_pass, iter_codec_variants, load_scenario};
 
 /// Asserts that every promise holds in each codec, and that each metric is within its range.
@@ -168,6 +168,49 @@ fn delivery_every_100_ms_in_rain_costs_under_6_percent_of_the_audio() {
 #[should_panic(expected = "media_continuity")]
 fn known_issue_turn_loses_its_first_sound_behind_bursts_of_100_ms() {
     assert_seeds_pass(load_scenario("links/bursts-at-default-delay"), 1..=1);
+}
+
+#[test]
+fn h264_encoders_follow_heavy_loss_and_av1_keeps_its_rates() {
+    let _cores = support::reserve_cores(1);
+    let measure_means = |codec, loss_percent| {
+        let mut scenario = load_scenario("links/heavy-loss");
+        (scenario.stations.codec, scenario.channel.loss_percent) =
+            (codec, [loss_percent; 2].into());
+        let reports = [1, 2, 3].map(|seed| {
+            scenario.seed = seed;
+            simulate_and_check(&scenario).unwrap()
+        });
+        ["video_loss_percent", "video_kbps"].map(|name| {
+            let values = reports
+                .iter()
+                .map(|report| report.get_metric(name).unwrap());
+            values.sum::<f64>() / 3.0
+        })
+    };
+    for (loss_percent, limit_percent) in [(10.0, 3.0), (20.0, 8.0)] {
+        let [video_percent, _] = measure_means(CodecChoice::H264, loss_percent);
+        assert!(
+            video_percent < limit_percent,
+            "{video_percent}% of the video at {loss_percent}%"
+        );
+    }
+    assert!(measure_means(CodecChoice::H264, 5.0)[1] > 1400.0);
+    let [rain_kbps, heavy_kbps] = [5.0, 10.0].map(|loss| measure_means(CodecChoice::Av1, loss)[1]);
+    assert!(
+        heavy_kbps > 0.95 * rain_kbps,
+        "{heavy_kbps} of {rain_kbps} kbit/s"
+    );
+}
+
+#[test]
+fn idle_packets_give_a_joiner_its_first_page_sooner() {
+    let _cores = support::reserve_cores(1);
+    let report = simulate_and_check(&load_scenario("links/first-screen")).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+    // The page's regular refresh alone takes 1 s.
+    let delay_ms = report.get_metric("first_screen_p50_ms").unwrap();
+    assert!(delay_ms < 500.0, "first_screen_p50_ms is {delay_ms}");
 }
 
 #[test]

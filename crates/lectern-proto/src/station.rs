@@ -71,6 +71,8 @@ pub struct Station {
     uplink: Uplink,
     /// The slot rate that the encoders and the soft state were last given.
     usable_rate_kbps: u32,
+    /// The share of their rates that the encoders were last given, for the measured loss.
+    source_percent: u32,
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
     requested_sources: Option<MediaSet>,
@@ -95,6 +97,7 @@ impl Station {
             floor,
             state,
             usable_rate_kbps: config.media.slot_rate_kbps,
+            source_percent: 100,
             uplink: Uplink::new(&config, now, rng.random()),
             deck: Deck::default(),
             file_sender: None,
@@ -513,12 +516,16 @@ impl Station {
             .filter(|followed| followed.grant == grant)
     }
 
-    /// Passes a change of the slot's capacity on to the encoders and the control traffic.
+    /// Passes a change of the slot's capacity or loss on to the encoders and the control traffic.
     fn apply_usable_rate(&mut self) {
         let rate_kbps = self.uplink.controller.get_usable_rate_kbps();
         if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
             self.state.set_slot_rate(rate_kbps);
             self.short_grants.set_usable_rate(rate_kbps);
+            self.announce_media_rates();
+        }
+        let percent = (self.sender.as_ref()).map_or(100, |(_, sender)| sender.get_source_percent());
+        if std::mem::replace(&mut self.source_percent, percent) != percent {
             self.announce_media_rates();
         }
     }
@@ -527,6 +534,9 @@ impl Station {
         let mut rates = get_media_rates(self.usable_rate_kbps);
         if self.lesson.is_stored() {
             rates = lectern_media::reduce_rates_for_lesson(rates);
+        }
+        for rate_kbps in [&mut rates.video_kbps, &mut rates.screen_kbps] {
+            *rate_kbps = *rate_kbps * self.source_percent / 100;
         }
         self.view_events.push_back(Event::MediaRatesChanged(rates));
     }

@@ -55,6 +55,7 @@ impl MediaSender {
             self.packet_interval = compute_packet_interval(rate_kbps, screen.symbol_bytes);
         }
         self.resume_refused_screen(now);
+        self.update_source_scale(now);
     }
 
     /// Returns the channel delay of the newest link state.

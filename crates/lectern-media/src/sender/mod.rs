@@ -18,6 +18,7 @@ mod repair;
 mod scheduler;
 mod screen_class;
 mod slow_slot;
+mod source_scale;
 mod stream;
 mod transmit;
 mod video_limit;
@@ -44,6 +45,7 @@ use self::pages::PageScheduler;
 use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
 use self::screen_class::ScreenClassifier;
 use self::slow_slot::AudioRateMeter;
+use self::source_scale::SourceScale;
 use self::stream::StreamQueue;
 use self::video_limit::VideoLimit;
 use crate::log::{LogWriter, build_picture_content};
@@ -90,6 +92,7 @@ pub struct MediaSender {
     streams: Streams,
     late_audio: LateAudioQueue,
     classifier: ScreenClassifier,
+    source_scale: SourceScale,
     loss_model: LossModel,
     /// Mean time between symbol packets.
     packet_interval: Duration,
@@ -130,6 +133,7 @@ impl MediaSender {
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
             late_audio: LateAudioQueue::default(),
             classifier: ScreenClassifier::new(config.slot_rate_kbps, now),
+            source_scale: SourceScale::new(now),
             loss_model: LossModel::default(),
             packet_interval: compute_packet_interval(
                 get_picture_rate_kbps(config.slot_rate_kbps),
@@ -270,6 +274,7 @@ impl MediaSender {
             self.log
                 .append_record(header.log_position.layer, frame.capture_time, content);
         }
+        self.source_scale.byte_counts[stream] += frame.data.len();
         let index = self.streams[stream].frames.len() - 1;
         self.streams[stream].frames[index].change_time =
             frame.change_age.map(|age| frame.capture_time - age);

@@ -79,7 +79,12 @@ impl MediaSender {
 
     /// Returns whether the slot has room to send each video frame twice.
     pub(super) fn can_repeat_video(&self) -> bool {
-        self.spare_share >= MIN_VIDEO_REPEAT_SHARE
+        // Encoders that heavy loss has slowed have made room for the repeat, which that loss needs most.
+        let min_share = match self.get_source_percent() < 100 {
+            true => MIN_EXTRA_REPAIR_SHARE,
+            false => MIN_VIDEO_REPEAT_SHARE,
+        };
+        self.spare_share >= min_share
     }
 
     fn plan_video(&self, now: LocalTime, jobs: &mut Jobs) {
