@@ -41,6 +41,21 @@ The choice is 6 to 28% from a spare share of 0.45, rates of 80 and 88%, and a de
 - **A short debt** saves 0.09 points of the deck's video loss. A debt builds up during a keyframe, and was repaid just when receivers needed repair for that keyframe.
 - **Following the spare share** lets a deck have 28% while a film keeps its delay. A fixed 28% cost the film 23 ms even at rates of 75%.
 
+## Beside a repairer
+
+A repairer's slot carries about 4,900 kbit/s of repair, so the speaker only has to fill that station's gaps, and the allowed loss of PSNR is 0.5 dB.
+The speaker reads the repairer's catalog instead of guessing from who holds a slot: a guest that finishes its own turn repairs nothing of the presenter's,
+and a repairer has nothing of an outage of the speaker's uplink.
+
+| Share, with rates of 90 and 93%* | Deck: screen p99, ms | Video loss, % | Film: screen p99, ms | Video loss, % | PSNR, dB |
+|---|--:|--:|--:|--:|--:|
+| No recording | 376 | 0.33 | 546 | 0.85 | |
+| 6 to 14% | 380 | 0.40 | 563 | 0.87 | -0.38 to -0.44 |
+| 3 to 12% | 381 | 0.37 | 554 | 0.82 | The same |
+
+With the generated film, 3 to 12% still raised the p99 of six pooled seeds from 537 to 551 ms. Starting the share's slope at a spare share of 0.52 made that 548, and is the choice.
+Single seeds range from 528 to 576 ms, and from 530 to 566 without recording, because the p99 depends on which frames meet the few fades of the uplink.
+
 ## A wrong guess
 
 Most of a camera's bytes are in keyframes, so we expected to gain by deferring the lesson after each and catching up later. Two settings of that were both worse than

@@ -69,47 +69,47 @@ fn guest_that_missed_a_request_to_mute_delivers_nothing_of_its_outage() {
     );
 }
 
-/// Returns the reports of a lecture with `screen`, without and with recording.
-fn simulate_live_cost(screen: &str) -> [Report; 2] {
-    [false, true].map(|is_recording| {
+/// Asserts what recording, without and with a repairer, costs a lecture with `screen`. The figures
+/// depend on which frames meet the fades of the uplink, so the run is long enough for a dozen of those.
+fn assert_live_cost(screen: &str) {
+    let settings = [
+        "",
+        "is_recording = true",
+        "is_recording = true, repairer = 1",
+    ];
+    let [before, alone, beside_repairer] = settings.map(|settings| {
         let text = format!(
-            r#"duration_s = 100
-            station_count = 21
-            stations.is_recording = {is_recording}
+            r#"duration_s = 400
+            station_count = 7
+            stations = {{ {settings} }}
             event = [
               {{ at_s = 0, stations = 0, action = "request_floor", media = ["audio", "video", "screen"], screen = "{screen}" }},
               {{ at_s = 0, stations = 0, action = "request_presenter" }},
             ]"#
         );
         simulate_passing_run(&Scenario::parse(&text).unwrap())
-    })
+    });
+    for (after, max_fall_db) in [(alone, 1.0), (beside_repairer, 0.5)] {
+        for (name, limits) in [
+            ("screen_delay_p99_ms", f64::MIN..=15.0),
+            ("video_loss_percent", f64::MIN..=0.1),
+            ("video_psnr_db", -max_fall_db..=f64::MAX),
+            ("screen_psnr_db", -max_fall_db..=f64::MAX),
+        ] {
+            let rise = after.get_metric(name).unwrap() - before.get_metric(name).unwrap();
+            assert!(limits.contains(&rise), "{name} rose by {rise}:\n{after}");
+        }
+    }
 }
 
 #[test]
-fn repair_costs_the_live_stream_little() {
-    for screen in ["generated:/ordinary", "film"] {
-        let reports = simulate_live_cost(screen);
-        let find_rise = |name| {
-            let [before, after] = reports
-                .each_ref()
-                .map(|report| report.get_metric(name).unwrap());
-            after - before
-        };
-        for (name, limit) in [("screen_delay_p99_ms", 15.0), ("video_loss_percent", 0.1)] {
-            assert!(
-                find_rise(name) <= limit,
-                "{screen}: {name} rose by {}",
-                find_rise(name)
-            );
-        }
-        for name in ["video_psnr_db", "screen_psnr_db"] {
-            assert!(
-                find_rise(name) >= -1.0,
-                "{screen}: {name} rose by {}",
-                find_rise(name)
-            );
-        }
-    }
+fn repair_costs_a_live_deck_little() {
+    assert_live_cost("generated:/ordinary");
+}
+
+#[test]
+fn repair_costs_a_live_film_little() {
+    assert_live_cost("film");
 }
 
 #[test]

@@ -265,3 +265,36 @@ fn delivery_of_what_followed_a_missed_request_violates_the_promise() {
     records.add_command(0, 22.0, CommandSummary::AskSpeaker(slot));
     records.assert_violation("lesson_integrity", "missed the presenter's request");
 }
+
+#[test]
+fn time_for_which_an_uplink_outage_took_a_speaker_off_the_air_is_missing() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 62
+        station_count = 2
+        channel.profile = "clear"
+        stations.is_recording = true
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = ["audio"] },
+          { at_s = 20, stations = 0, action = "cut", link = "up", duration_s = 17 },
+          { at_s = 21, stations = 0, action = "release_floor" },
+        ]"#,
+    );
+    let read_missing_percent = |records: &Records| {
+        let report = records.build_report();
+        report.get_metric("lesson_audio_missing_percent").unwrap()
+    };
+    assert_eq!(read_missing_percent(&records), 0.0);
+    records.runner.retain(|record| {
+        !matches!(
+            record.event,
+            RunnerEvent::Command {
+                command: CommandSummary::ReleaseFloor,
+                ..
+            }
+        )
+    });
+    // 16 s beside the 15.4 s from the win.
+    let percent = read_missing_percent(&records);
+    assert!((50.0..52.0).contains(&percent), "{percent}%");
+}

@@ -484,10 +484,7 @@ impl Station {
                 self.handle_state(now, arrival_time, header, StateBody::parse(body)?)
             }
             PacketKind::File => self.handle_file_packet(body),
-            PacketKind::Lesson => {
-                let is_echo = self.uplink.is_own_grant(header.grant);
-                self.lesson.handle_packet(now, header.grant, body, is_echo)
-            }
+            PacketKind::Lesson => self.handle_lesson_packet(now, header.grant, body),
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
             _ => Ok(()),
         }
@@ -533,7 +530,7 @@ impl Station {
     fn announce_media_rates(&mut self) {
         let mut rates = get_media_rates(self.usable_rate_kbps);
         if self.lesson.is_stored() {
-            rates = lectern_media::reduce_rates_for_lesson(rates);
+            rates = lectern_media::reduce_rates_for_lesson(rates, self.lesson.has_repairer_rates);
         }
         for rate_kbps in [&mut rates.video_kbps, &mut rates.screen_kbps] {
             *rate_kbps = *rate_kbps * self.source_percent / 100;
@@ -675,7 +672,10 @@ impl Station {
         let is_file_behind =
             (self.file_sender.as_ref()).is_some_and(|files| files.outbox.is_behind());
         sender.set_file_state(is_file_ready, is_file_behind);
-        sender.set_lesson_body_bytes(repair_body_bytes);
+        sender.set_lesson_state(
+            repair_body_bytes,
+            self.lesson.repairers.has_current_copy(now),
+        );
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();

@@ -3,7 +3,9 @@
 mod clearance;
 mod events;
 mod literals;
+mod repairers;
 mod requests;
 
 pub(crate) use clearance::{Chair, ClearanceTracker};
 pub(crate) use events::EventWriter;
+pub(crate) use repairers::RepairerMonitor;

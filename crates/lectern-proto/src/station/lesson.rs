@@ -14,10 +14,11 @@ use lectern_types::{
 };
 use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
 use lectern_wire::lesson::record::{Record, RecordContent};
+use lectern_wire::lesson::repair::RepairBody;
 use lectern_wire::{MAX_BODY_BYTES, ParseError, Reader, SMALL_BODY_BYTES};
 
 use super::Station;
-use crate::lesson::{Chair, ClearanceTracker, EventWriter};
+use crate::lesson::{Chair, ClearanceTracker, EventWriter, RepairerMonitor};
 
 /// The inputs that wait for the driver, about 4 s of a full channel. Later ones leave a gap.
 const MAX_INPUT_COUNT: usize = 8192;
@@ -37,6 +38,9 @@ pub(super) struct Lesson {
     pub repair_bodies: VecDeque<Vec<u8>>,
     /// Whether the station holds a slot for repair while its user is not speaking.
     pub is_repair_pending: bool,
+    pub repairers: RepairerMonitor,
+    /// Whether the encoders have the rates for a speaker beside a repairer.
+    pub has_repairer_rates: bool,
     /// When the newest repair packet arrived.
     repair_time: Option<LocalTime>,
 }
@@ -49,6 +53,8 @@ impl Lesson {
             inputs: None,
             repair_bodies: VecDeque::new(),
             is_repair_pending: false,
+            repairers: RepairerMonitor::default(),
+            has_repairer_rates: false,
             repair_time: None,
         }
     }
@@ -144,8 +150,7 @@ impl Lesson {
         Ok(())
     }
 
-    /// Handles the body of a lesson packet of a followed `grant`.
-    pub fn handle_packet(
+    fn handle_packet(
         &mut self,
         now: LocalTime,
         grant: GrantId,
@@ -173,6 +178,28 @@ impl Station {
     pub fn enable_lesson(&mut self) {
         self.lesson.inputs.get_or_insert_default();
         self.announce_media_rates();
+    }
+
+    /// Handles the body of a lesson packet of a followed `grant`.
+    pub(super) fn handle_lesson_packet(
+        &mut self,
+        now: LocalTime,
+        grant: GrantId,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        if let Some((own_grant, _)) = self.sender
+            && let Ok(RepairBody::Catalog(catalog)) = RepairBody::parse(body)
+        {
+            self.lesson
+                .repairers
+                .handle_catalog(now, own_grant, &catalog);
+        }
+        let has_repairer = self.lesson.repairers.is_present(now);
+        if std::mem::replace(&mut self.lesson.has_repairer_rates, has_repairer) != has_repairer {
+            self.announce_media_rates();
+        }
+        let is_echo = self.uplink.is_own_grant(grant);
+        self.lesson.handle_packet(now, grant, body, is_echo)
     }
 
     /// Sets the wall clock that dates the own turns in the lesson. It orders nothing.

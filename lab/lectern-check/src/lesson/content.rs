@@ -9,7 +9,7 @@ use super::disk::DiskHistory;
 use super::logs::{Logs, RecordIndex};
 use crate::metrics::{Mean, Samples};
 use crate::terms::FRESHNESS_LIMIT;
-use crate::time_set::{FOREVER, TimeSet};
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{Grant, GrantIndex, Process, Source, Truth};
 
 /// The time before the end of the run or a speaker's death whose frames need not have arrived.
@@ -38,6 +38,7 @@ impl Content {
             for source in &grant.sources {
                 let times = find_on_air_times(truth, grant, source.kind);
                 content.add_source(logs, grant_index, source, &times);
+                content.add_lost_time(truth, grant, source);
             }
         }
         content
@@ -63,6 +64,22 @@ impl Content {
             .filter(|frames| !is_decodable[frames.clone()].contains(&true))
             .count();
         samples.add_count("lesson_page_missing_count", missing_count as u64);
+    }
+
+    /// Adds the frames that `source` would have had, at its mean rate, and the pages of that time.
+    fn add_lost_time(&mut self, truth: &Truth, grant: &Grant, source: &Source) {
+        let (holder, span) = (truth.get_holder(grant), find_lost_span(truth, grant));
+        let times = holder.find_source_request_times(source.kind, &span);
+        if source.kind == MediaKind::Screen {
+            let turns = holder
+                .page_turns
+                .iter()
+                .filter(|turn| times.contains(turn.span.start));
+            return self.pages.extend(turns.map(|_| 0..0));
+        }
+        let rate = source.capture_times.len() as f64 / source.active.get_duration().max(1) as f64;
+        let frame_count = (rate * times.get_duration() as f64) as usize;
+        self.frames[source.kind as usize].extend(std::iter::repeat_n(None, frame_count));
     }
 
     fn add_source(&mut self, logs: &Logs, grant: GrantIndex, source: &Source, times: &TimeSet) {
@@ -126,6 +143,24 @@ fn find_on_air_times(truth: &Truth, grant: &Grant, kind: MediaKind) -> TimeSet {
     let holder = truth.get_holder(grant);
     let end = grant.held.end.min(find_due_end(truth, holder));
     holder.find_source_request_times(kind, &(grant.held.start..end))
+}
+
+/// Returns the time for which an outage of the uplink kept a user off the air who had not released
+/// `grant`: from its end until the outage's end, a release, or the user's next grant.
+pub fn find_lost_span(truth: &Truth, grant: &Grant) -> Span {
+    let (holder, start) = (truth.get_holder(grant), grant.held.end);
+    let outages = &truth.get_link(holder.id.station).uplink_outages;
+    let next_grants = (truth.grants.iter())
+        .filter(|next| next.holder == grant.holder && next.held.start >= start);
+    let ends = [outages, &holder.find_floor_request_times()]
+        .map(|times| times.find_span(start).map_or(start, |span| span.end));
+    let ends = ends
+        .into_iter()
+        .chain(next_grants.map(|next| next.held.start));
+    start
+        ..ends
+            .fold(find_due_end(truth, holder), Micros::min)
+            .max(start)
 }
 
 /// Returns the time from which what `speaker` captured is excused: its last moments, and the outage

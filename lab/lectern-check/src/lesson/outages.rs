@@ -6,6 +6,7 @@ use lectern_trace::{Micros, SECOND, StationIndex};
 use lectern_types::Layer;
 use serde::{Deserialize, Serialize};
 
+use super::content::find_lost_span;
 use super::disk::DiskHistory;
 use super::logs::{Log, Logs};
 use crate::findings::to_seconds;
@@ -90,14 +91,16 @@ pub fn list_outages(truth: &Truth, logs: &Logs, disk: &DiskHistory) -> Vec<Outag
     let speakers = BTreeSet::from_iter(logs.logs.values().map(get_station));
     for speaker in speakers.into_iter().filter(|&speaker| speaker != station) {
         let outages = select_long_outages(&truth.get_link(speaker).uplink_outages.clip(&window));
+        let grants =
+            (truth.grants.iter()).filter(|grant| truth.get_holder(grant).id.station == speaker);
+        let lost_times = TimeSet::from_iter(grants.map(|grant| find_lost_span(truth, grant)));
         for span in outages.iter().filter(|span| !own_outages.overlaps(span)) {
             let speaker_logs = logs.logs.values().filter(|log| get_station(log) == speaker);
-            entries.extend(measure_outage(
-                logs,
-                disk,
-                (OutageCause::Uplink, &span),
-                speaker_logs,
-            ));
+            let mut entry = measure_outage(logs, disk, (OutageCause::Uplink, &span), speaker_logs);
+            if let Some(entry) = entry.as_mut().filter(|_| lost_times.overlaps(&span)) {
+                (entry.playable_s, entry.stored_s) = (None, None);
+            }
+            entries.extend(entry);
         }
     }
     entries
