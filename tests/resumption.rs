@@ -54,6 +54,47 @@ fn real_station_resumes_through_a_crash_loop_beside_its_clone() {
     assert_eq!(run.read_metric("grant_count"), 2.0);
 }
 
+/// `agreement` and `late_join` bound the time from the return until every station names and hears the presenter.
+#[test]
+fn presenter_keeps_its_slot_and_role_through_an_outage() {
+    let text = include_str!("../scenarios/resumption/kept-slot.toml");
+    for (seed, (link, outage_s)) in
+        (1..).zip([("both", 6), ("both", 30), ("up", 30), ("both", 600)])
+    {
+        let text = text.replace(
+            "duration_s = 60",
+            &format!("duration_s = {}", outage_s + 35),
+        );
+        let outage = format!(r#""{link}", duration_s = {outage_s}"#);
+        let mut scenario =
+            Scenario::parse(&text.replace(r#""both", duration_s = 30"#, &outage)).unwrap();
+        scenario.seed = seed;
+        let tenures = simulate_to_success(&scenario).tenures;
+        let stations = Vec::from_iter(tenures.iter().map(|tenure| tenure.station));
+        assert!(
+            stations.iter().all(|&station| station < 4),
+            "{outage}: {stations:?}"
+        );
+    }
+}
+
+#[test]
+fn crashed_presenter_finds_its_slot_free() {
+    let mut scenario = load_scenario("resumption/reboot");
+    let text = include_str!("../scenarios/resumption/reboot.toml");
+    scenario.events = Scenario::parse(&text.replace("shut_down", "kill"))
+        .unwrap()
+        .events;
+    let tenures = simulate_to_success(&scenario).tenures;
+    let late_tenures = tenures
+        .iter()
+        .filter(|tenure| (20.0..35.0).contains(&tenure.start_s));
+    assert_eq!(
+        Vec::from_iter(late_tenures.map(|tenure| tenure.station)),
+        [0, 0]
+    );
+}
+
 #[test]
 fn rebooted_presenter_gets_the_next_free_slot() {
     let mut scenario = load_scenario("resumption/reboot");

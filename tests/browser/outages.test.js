@@ -56,4 +56,16 @@ describe("a console after an outage", () => {
     assert.doesNotMatch(await page.locator("#messages").textContent(), /Spa/);
     assert.deepEqual(page.errors, []);
   });
+
+  it("tells a waiting speaker that the last slot is kept, and gives it back to the presenter", async () => {
+    const presenter = speakers.at(-1);
+    await presenter.sendRequest("POST", "floor");
+    await presenter.sendRequest("POST", "presenter");
+    await listener.waitForState((state) => state.presenter === "Spa");
+    await listener.station.sendRequest("POST", "floor");
+    network.injectFault("cut", presenter, 12, "both");
+    await waitForText(page, "#floor-status", "The last slot is kept for the presenter");
+    await listener.waitForState((state) => state.presenter === "Spa");
+    assert.equal((await listener.getOwnStatus()).floor, "waiting");
+  });
 });

@@ -133,9 +133,11 @@ describe("a restart of the lecturer's station", () => {
     const rivals = [viewer.station];
     for (const name of ["Arlon", "Dinant", "Huy"])
       rivals.push(await network.startStation(name, { "audio-input": "generated" }));
+    // No slot is kept for a presenter that was alone on air, because its silence looks like a cut downlink.
+    await lecturer.station.stop();
+    await viewer.waitForState(({ lost_presenter }) => lost_presenter === "Namur");
     for (const station of rivals) await station.sendRequest("POST", "floor");
     await viewer.waitForState(({ slots }) => slots.every(({ state }) => state === "held"));
-    await lecturer.station.stop();
     const warning = "The presenter, Namur, was lost, and no slot is free for its return. Release the floor";
     await waitForText(viewer.page, "#presenter-lost", warning);
     await viewer.page.reload();

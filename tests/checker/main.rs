@@ -6,6 +6,7 @@ mod command;
 mod exemptions;
 mod files;
 mod ideal_run;
+mod kept_slot;
 mod lesson;
 mod limits;
 mod metrics;

@@ -95,6 +95,12 @@ export function explainFloor(session, pendingChanges = "") {
     return { level: warning ? "warning" : "live", phase: "On air", detail: warning ?? explainOnAir(session) };
   }
   const freeCount = slots.filter((slot) => slot.state !== "held").length;
+  if (own.wait_reason === "all_slots_held" && session.state.link.slots.some((slot) => slot.is_kept))
+    return {
+      level: "warning",
+      phase: "Waiting",
+      detail: "The last slot is kept for the presenter, whose signal was lost. Your request stays open.",
+    };
   if (session.state.slot_reserved && freeCount === 1 && !own.called && own.wait_reason !== "claiming")
     return {
       level: "warning",

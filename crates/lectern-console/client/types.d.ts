@@ -214,6 +214,7 @@ interface SlotStats {
   source_silence_ms: (number | null)[];
   screen_age_ms: number | null;
   was_released: boolean;
+  is_kept: boolean;
 }
 
 interface LinkStats {

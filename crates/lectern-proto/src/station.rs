@@ -395,7 +395,9 @@ impl Station {
         stats.reduced_slot_rate_kbps = is_reduced.then_some(self.usable_rate_kbps);
         stats.has_foreign_sender = Slot::ALL.map(|slot| self.floor.has_foreign_sender(now, slot));
         for slot in Slot::ALL {
-            stats.slots[slot.index()].was_released = self.floor.was_slot_released(slot);
+            let slot_stats = &mut stats.slots[slot.index()];
+            slot_stats.was_released = self.floor.was_slot_released(slot);
+            slot_stats.is_kept = self.floor.get_kept_slot(now) == Some(slot);
         }
         stats.has_small_mtu = self.uplink.controller.has_small_mtu();
         for (slot_stats, receiver) in stats.slots.iter_mut().zip(&self.receivers) {

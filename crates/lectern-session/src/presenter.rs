@@ -87,6 +87,10 @@ impl Presenter {
         self.request_time = current.request_time;
     }
 
+    pub fn is_role_requested(&self) -> bool {
+        self.request_time.is_some()
+    }
+
     pub fn has_offer(&self) -> bool {
         matches!(self.role, Role::Presenting { offer: Some(_) })
     }

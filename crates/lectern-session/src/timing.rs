@@ -126,6 +126,10 @@ pub const MIN_WINNING_RESERVATION: Duration = add_millis(SHORT_RUN, -30);
 /// How long after the start of contention a claimant stops waiting for a reserver that may have won.
 /// It leaves time for a fade and another round within the 10 s of `floor_progress`.
 pub const CONTENTION_LIMIT: Duration = Duration::from_millis(8200);
+/// How long requesters leave its slot to a presenter that has fallen silent without a release.
+pub const KEPT_SLOT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The silence from which tables name that presenter. Five of them precede [`CLAIMABLE_SILENCE`].
+pub const KEPT_SLOT_RELAY_SILENCE: Duration = Duration::from_secs(3);
 /// How long a claimant waits after a table that reports such a reserver. One more table may be lost.
 pub const RELAYED_RESERVER_WAIT: Duration = multiply(TABLE_INTERVAL, 2).saturating_add(SHORT_GAP);
 /// A holder's silence after which requesters contend, so that one is ready after [`LONG_WAIT`].

@@ -44,6 +44,9 @@ pub struct SlotStats {
     /// Whether the slot's last known grant ended by its release, and not by silence.
     #[serde(default)]
     pub was_released: bool,
+    /// Whether the slot is kept for a presenter that has fallen silent.
+    #[serde(default)]
+    pub is_kept: bool,
 }
 
 /// Reception and transmission of one station.

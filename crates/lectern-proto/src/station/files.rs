@@ -180,7 +180,7 @@ impl Station {
             (true, true) => Backlog::RepairOnly,
             (true, false) => Backlog::Empty,
         };
-        let is_reserved = self.state.is_slot_reserved();
+        let is_reserved = self.state.is_slot_reserved() || self.floor.get_kept_slot(now).is_some();
         if self.requested_sources.is_some()
             || !(sender.request).update_state(now, backlog, &self.floor_view, is_reserved)
         {

@@ -94,6 +94,8 @@ pub struct Request {
     backoff: Backoff,
     /// The last grant seen in each slot, to count the grants that begin during the request.
     known_grants: [Option<GrantId>; SLOT_COUNT],
+    /// Whether the user also asks for the presenter role.
+    pub is_role_requested: bool,
 }
 
 impl Request {
@@ -102,6 +104,7 @@ impl Request {
             phase: Phase::Blocked,
             backoff: Backoff::new(random),
             known_grants: list_grants(now, channel),
+            is_role_requested: false,
         }
     }
 
@@ -125,7 +128,9 @@ impl Request {
     pub fn get_wait_reason(&self, now: &Timer, channel: &Channel) -> WaitReason {
         let is_held = |slot| {
             let record = channel.get_slot(slot);
-            record.get_current_grant(now).is_some() || record.foreign_sender.is_present(now)
+            record.get_current_grant(now).is_some()
+                || record.foreign_sender.is_present(now)
+                || self.get_excluded_slot(now, channel) == Some(slot)
         };
         match &self.phase {
             Phase::Probing(prober) if prober.is_echo_overdue(now) => WaitReason::NoEcho,
@@ -203,6 +208,25 @@ impl Request {
         }
     }
 
+    /// Withdraws a claim on the kept slot, of which a station can learn late. Returns a confirmed one's identity.
+    pub fn withdraw_from_kept_slot(&mut self, now: &Timer, channel: &Channel) -> Option<GrantId> {
+        let Phase::Claiming(attempt) = &self.phase else {
+            return None;
+        };
+        if self.get_excluded_slot(now, channel) != Some(attempt.grant.slot) {
+            return None;
+        }
+        let grant = self.get_confirmed_grant();
+        self.phase = Phase::Blocked;
+        grant
+    }
+
+    /// Returns the kept slot, unless this station may claim it.
+    fn get_excluded_slot(&self, now: &Timer, channel: &Channel) -> Option<Slot> {
+        let may_claim = self.is_role_requested || channel.policy.is_former_presenter;
+        channel.get_kept_slot(now).filter(|_| !may_claim)
+    }
+
     /// Applies timeouts and changes of the channel.
     pub fn update_phase(&mut self, now: &Timer, channel: &Channel, random: &mut Random) {
         self.count_new_grants(now, channel);
@@ -214,7 +238,7 @@ impl Request {
             self.backoff.handle_failure();
         }
         self.phase = match (&self.phase, channel.is_receiving(now, LONG_GAP)) {
-            _ if select_slot(now, channel, &self.backoff).is_none() => Phase::Blocked,
+            _ if select_slot(now, channel, self).is_none() => Phase::Blocked,
             (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
             (_, false) => Phase::Probing(Prober::new(now.time, channel, random)),
             (_, true) => {
@@ -306,7 +330,7 @@ impl Request {
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ClaimRank> {
-        let slot = select_slot(now, channel, &self.backoff)?;
+        let slot = select_slot(now, channel, self)?;
         // This station must wait out a long gap that a rival may not have had.
         let certain_time = channel.get_slot(slot).uncertainty.get_end_time();
         let is_early = certain_time > Some(now.time + MEDIUM_WAIT);
@@ -347,7 +371,8 @@ fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] 
 }
 
 /// Returns the silent, uncontested and unreserved slot that is available first.
-fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot> {
+fn select_slot(now: &Timer, channel: &Channel, request: &Request) -> Option<Slot> {
+    let (backoff, excluded_slot) = (&request.backoff, request.get_excluded_slot(now, channel));
     let is_heard =
         |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
     // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
@@ -372,6 +397,7 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
     };
     let slots = Slot::ALL
         .into_iter()
+        .filter(|&slot| Some(slot) != excluded_slot)
         .filter(|&slot| !channel.get_slot(slot).foreign_sender.is_present(now));
     let silent_slots = slots.filter(|&slot| is_cold || !is_heard(slot, CLAIMABLE_SILENCE));
     // All requesters leave out the same slot, so two of them cannot take the last two.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 use lectern_types::{
     CommandError, FloorPolicy, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus,
-    SeminarId, Slot,
+    SeminarId, Slot, SlotState,
 };
 use lectern_wire::control::{Announcement, Control, GrantDescription};
 use lectern_wire::{Header, PacketKind};
@@ -117,7 +117,7 @@ impl Floor {
     /// Releases the slot and the presenter role, or cancels the requests for them.
     pub fn release_floor(&mut self, now: LocalTime) {
         self.discard_checkpoint();
-        self.give_up_slot(now);
+        self.give_up_slot(now, true);
         self.release_presenter(now);
     }
 
@@ -175,16 +175,23 @@ impl Floor {
     /// Applies every timeout that has elapsed, and updates the view. An early call is harmless.
     pub fn handle_timeout(&mut self, now: LocalTime) {
         let timer = &Timer::new(now);
-        if self
-            .get_holder()
-            .is_some_and(|holder| holder.has_lost_grant(timer, &self.channel))
+        let is_presenting = self.presenter.get_status() == PresenterStatus::Presenting;
+        if let Some(holder) = self.get_holder()
+            && holder.has_lost_grant(timer, &self.channel, is_presenting)
         {
-            self.give_up_slot(now);
+            // A paused presenter's grant has expired by itself, and a release would end the keeping of its slot.
+            let is_silent = is_presenting && holder.was_paused(timer);
+            self.give_up_slot(now, !is_silent);
             self.start_request(now);
         }
         let floor_status = match &mut self.slot_role {
             SlotRole::Idle => FloorStatus::Idle,
             SlotRole::Requesting(request) => {
+                request.is_role_requested = self.presenter.is_role_requested();
+                if let Some(grant) = request.withdraw_from_kept_slot(timer, &self.channel) {
+                    self.channel.handle_release(now, grant, true);
+                    self.releases.add_grant(now, grant);
+                }
                 request.update_phase(timer, &self.channel, &mut self.random);
                 FloorStatus::Waiting(request.get_wait_reason(timer, &self.channel))
             }
@@ -257,6 +264,15 @@ impl Floor {
     /// Returns whether `grant` is among the newest released grants of its slot.
     pub fn is_grant_released(&self, grant: GrantId) -> bool {
         self.channel.get_slot(grant.slot).is_released(grant.nonce)
+    }
+
+    /// Returns the slot that is kept for a silent presenter, once the view no longer shows it as held.
+    pub fn get_kept_slot(&self, now: LocalTime) -> Option<Slot> {
+        let slot = self.channel.get_kept_slot(&Timer::new(now))?;
+        let is_own = self
+            .get_holder()
+            .is_some_and(|holder| holder.grant.slot == slot);
+        (!is_own && !matches!(self.view.slots[slot.index()], SlotState::Held(_))).then_some(slot)
     }
 
     /// Returns whether the last recorded grant of `slot` ended by its release.
@@ -348,7 +364,7 @@ impl Floor {
     }
 
     /// Ends the request or the grant, and with it the presenter role.
-    fn give_up_slot(&mut self, now: LocalTime) {
+    fn give_up_slot(&mut self, now: LocalTime, sends_release: bool) {
         let grant = match std::mem::replace(&mut self.slot_role, SlotRole::Idle) {
             SlotRole::Idle => None,
             // A reservation that just stopped would look like a win hidden by a gap.
@@ -357,7 +373,9 @@ impl Floor {
         };
         if let Some(grant) = grant {
             self.channel.handle_release(now, grant, true);
-            self.releases.add_grant(now, grant);
+            if sends_release {
+                self.releases.add_grant(now, grant);
+            }
             self.presenter.yield_role();
         }
     }

@@ -8,6 +8,7 @@ use lectern_wire::control::{Announcement, Claim, ClaimStage, TableEntry};
 use lectern_wire::{Header, WireTime};
 use serde::{Deserialize, Serialize};
 
+use super::kept_slot::KeptSlot;
 use super::{GrantRecord, SlotRecord};
 use crate::FollowedGrant;
 use crate::timer::Timer;
@@ -27,6 +28,7 @@ pub struct Channel {
     /// The end of the last gap of at least [`FADE_GAP`].
     last_fade_end_time: Option<LocalTime>,
     pub policy: FloorPolicy,
+    kept_slot: KeptSlot,
     /// Whether random loss takes more than half of the packets.
     pub is_lossy: bool,
     /// The channel delay that was last measured or announced.
@@ -96,6 +98,9 @@ impl Channel {
                 grant.silence_start_time = start_time + gap.min(LONG_GAP);
             }
         }
+        if gap >= LONG_GAP {
+            self.kept_slot.handle_long_gap();
+        }
         if gap >= FADE_GAP {
             self.last_fade_end_time = Some(arrival_time);
         }
@@ -148,11 +153,16 @@ impl Channel {
         if !lower_slots.any(|&slot| self.is_on_air(arrival, slot)) {
             self.clock_reference = Some((arrival.time, header.send_time));
         }
+        self.update_kept_slot(arrival, header.grant);
         let is_before_fade_end = Some(send_time) < self.last_fade_end_time;
         for entry in &announcement.table {
             let slot = entry.slot;
             if let Some(nonce) = entry.released_nonce {
                 self.handle_release(arrival.time, GrantId { slot, nonce }, false);
+            }
+            let nonce = entry.silent_presenter.map(|presenter| presenter.nonce);
+            if !nonce.is_some_and(|nonce| self.get_slot(slot).is_released(nonce)) {
+                self.kept_slot.merge_table_entry(send_time, entry);
             }
             self.get_slot_mut(slot).merge_table_entry(
                 arrival,
@@ -163,7 +173,22 @@ impl Channel {
         }
     }
 
+    /// Follows an announcement of `grant`, which is the valid one of its slot.
+    fn update_kept_slot(&mut self, arrival: &Timer, grant: GrantId) {
+        let presenter = self.find_presenter(arrival, None);
+        match presenter.is_some_and(|presenter| presenter.holder.grant == grant) {
+            true => self.kept_slot.handle_presenter(arrival.time, grant),
+            false => self.kept_slot.handle_other_holder(arrival.time, grant.slot),
+        }
+    }
+
+    /// Returns the last presenter's slot, which only a station that asks for the role may claim.
+    pub fn get_kept_slot(&self, now: &Timer) -> Option<Slot> {
+        (self.kept_slot.get_slot(now)).filter(|_| self.is_receiving(now, LONG_GAP))
+    }
+
     pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId, is_own: bool) {
+        self.kept_slot.handle_release(arrival_time, grant);
         let is_new =
             self.get_slot_mut(grant.slot)
                 .handle_release(arrival_time, grant.nonce, is_own);
@@ -208,8 +233,10 @@ impl Channel {
         let is_receiving = self.is_receiving(now, SHORT_GAP);
         let other_slots = Slot::ALL.into_iter().filter(|&slot| slot != own_slot);
         other_slots
-            .map(|slot| {
-                self.get_slot(slot).to_table_entry(
+            .map(|slot| TableEntry {
+                silent_presenter: (self.kept_slot.to_silent_presenter(now, slot))
+                    .filter(|_| is_receiving && !self.is_lossy),
+                ..self.get_slot(slot).to_table_entry(
                     now,
                     slot,
                     is_receiving,

@@ -183,8 +183,8 @@ impl HolderState {
     }
 
     /// Returns whether the slot has a valid other holder, or this station knows that its own
-    /// silence allowed one.
-    pub fn has_lost_grant(&self, now: &Timer, channel: &Channel) -> bool {
+    /// silence allowed one. A presenter outlasts a cut uplink, because its slot is kept.
+    pub fn has_lost_grant(&self, now: &Timer, channel: &Channel, is_presenting: bool) -> bool {
         // A successor's release may follow in the socket after a pause, or postdate a table after a gap.
         let is_record_current = channel.is_receiving(now, SHORT_GAP)
             && !now.is_within(MEDIUM_GAP, channel.last_gap_end_time);
@@ -192,15 +192,19 @@ impl HolderState {
             is_record_current || now.is_within(SHORT_GAP, rival.last_direct_time)
         });
         // Only reception counts: during a gap, the uplink may have returned.
-        let is_uplink_cut = self.is_unheard(now)
+        let is_uplink_cut = !is_presenting
+            && self.is_unheard(now)
             && channel.last_arrival_time >= Some(self.last_echo_time + GRANT_TIMEOUT)
             && channel.last_arrival_time >= channel.last_gap_end_time.map(|time| time + LONG_WAIT);
-        // A successor may have started and fallen silent, and its packets may have overflowed the socket.
-        let was_paused = !now.is_within(LONG_LEASE, self.last_send_time);
         // After a pause this grant may be established too.
         let has_predecessor =
             self.has_predecessor && now.is_within(MIN_ESTABLISHMENT_DELAY, self.win_time);
-        has_predecessor || has_successor || is_uplink_cut || was_paused
+        has_predecessor || has_successor || is_uplink_cut || self.was_paused(now)
+    }
+
+    /// Returns whether a successor may have started and fallen silent, in packets that overflowed the socket.
+    pub fn was_paused(&self, now: &Timer) -> bool {
+        !now.is_within(LONG_LEASE, self.last_send_time)
     }
 
     /// Records an announcement in `phase`. Returns whether it must carry the table.

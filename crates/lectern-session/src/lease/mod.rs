@@ -9,6 +9,7 @@ mod echo;
 mod foreign;
 mod grant_record;
 mod holder;
+mod kept_slot;
 mod release;
 mod reservers;
 mod slot_record;

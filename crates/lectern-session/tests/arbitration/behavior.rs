@@ -173,7 +173,8 @@ fn holder_that_lost_its_slot_regains_slot_and_role_under_a_new_grant() {
     for fault in [Fault::Pause, Fault::CutUplink] {
         let mut network = Network::new(2, 1).with_holders(2);
         network.run_command(0, Floor::request_presenter);
-        network.run_for(1000);
+        // A presenter outlasts a cut uplink, so that cut comes before the election.
+        network.run_for(if fault == Fault::Pause { 1000 } else { 0 });
         let first_grant = network.stations[0].get_grant();
         network.start_fault(0, fault, 9000);
         network.run_for(13_000);
@@ -259,6 +260,7 @@ fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
         description,
     };
     let entry = TableEntry {
+        silent_presenter: None,
         slot: Slot::ALL[0],
         is_certain: true,
         has_possible_winner: false,

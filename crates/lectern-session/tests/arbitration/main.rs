@@ -4,6 +4,7 @@ mod behavior;
 mod chairing;
 mod counterexamples;
 mod jitter;
+mod kept_slot;
 mod model_check;
 mod monitor;
 mod network;

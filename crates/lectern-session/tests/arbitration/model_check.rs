@@ -8,6 +8,7 @@
 use lectern_session::Floor;
 use stateright::{Checker, Model, Property};
 
+use crate::kept_slot::{RIVAL, build_full_seminar};
 use crate::monitor::Violation;
 use crate::network::{Network, SeminarAction};
 use crate::random_faults::has_converged;
@@ -47,6 +48,8 @@ struct Arbitration {
     max_fault_count: usize,
     /// The longest time between two decision points.
     max_step_ms: i64,
+    /// A station that must never take the slot of a silent presenter.
+    excluded_index: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +86,7 @@ impl Arbitration {
             alphabet,
             max_fault_count,
             max_step_ms: i64::MAX,
+            excluded_index: None,
         }
     }
 
@@ -222,6 +226,13 @@ impl Model for Arbitration {
             Property::always("stable at receivers", |_, state| {
                 !has_violation(state, Violation::EndedAtReceiver)
             }),
+            Property::always(
+                "a silent presenter keeps its slot",
+                |model: &Self, state: &State| {
+                    model.excluded_index.is_none()
+                        || state.network.presenter_slot_winner != model.excluded_index
+                },
+            ),
             Property::always("converges in time", |_, state: &State| {
                 state.outcome != Some(false)
             }),
@@ -276,6 +287,18 @@ fn rival_waits_for_the_slot_and_role_of_a_presenter() {
         ..Arbitration::new(network, [3, 4], FAULTS)
     }
     .assert_properties();
+}
+
+#[test]
+fn rival_that_asks_only_for_a_slot_leaves_a_silent_presenter_its_own() {
+    for other_index in [RIVAL, 1] {
+        Arbitration {
+            max_step_ms: 1300,
+            excluded_index: Some(RIVAL),
+            ..Arbitration::new(build_full_seminar(5, 1), [0, other_index], FAULTS)
+        }
+        .assert_properties();
+    }
 }
 
 #[test]

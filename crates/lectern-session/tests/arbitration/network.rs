@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lectern_session::Floor;
-use lectern_types::{FloorPolicy, LocalTime, PresenterStatus, SlotState};
-use lectern_wire::control::is_outside_arbitration;
+use lectern_types::{FloorPolicy, GrantId, LocalTime, PresenterStatus, SlotState};
+use lectern_wire::control::{Control, PresenterState, is_outside_arbitration};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::monitor::Monitor;
@@ -52,6 +52,10 @@ pub struct Network {
     pub called_index: Option<usize>,
     pub former_presenter_index: Option<usize>,
     pub is_slot_reserved: bool,
+    /// The grant that was last broadcast as presenting, until its end or another holder of its slot is.
+    pub last_presenter: Option<GrantId>,
+    /// The last station that won the slot of `last_presenter`.
+    pub presenter_slot_winner: Option<usize>,
     in_flight: VecDeque<Transmission>,
     /// The state of a linear congruential generator, for random loss.
     random_state: u64,
@@ -72,6 +76,8 @@ impl Network {
             called_index: None,
             former_presenter_index: None,
             is_slot_reserved: false,
+            last_presenter: None,
+            presenter_slot_winner: None,
             in_flight: VecDeque::new(),
             random_state: seed,
         }
@@ -322,11 +328,29 @@ impl Network {
         });
     }
 
+    fn record_presenter(&mut self, transmission: &Transmission) {
+        let Packet { header, body } = &*transmission.packet;
+        let control = (header.kind == PacketKind::Control).then(|| Control::parse(body));
+        match control.and_then(Result::ok) {
+            Some(Control::Release) => _ = self.last_presenter.take_if(|it| *it == header.grant),
+            Some(Control::Announcement(announcement)) => {
+                self.last_presenter
+                    .take_if(|it| it.slot == header.grant.slot);
+                if let PresenterState::Presenting { .. } = announcement.description.presenter_state
+                {
+                    self.last_presenter = Some(header.grant);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn broadcast_packet(&mut self) {
         let transmission = self.in_flight.pop_front().unwrap();
         if transmission.is_destroyed && self.has_collisions {
             return;
         }
+        self.record_presenter(&transmission);
         let mut is_question_received = false;
         for (index, station) in self.stations.iter_mut().enumerate() {
             let is_lost = draw_random(&mut self.random_state) % 100 < station.loss_percent
@@ -341,8 +365,17 @@ impl Network {
             let grant = transmission.packet.header.grant;
             let suspended_grant = (station.pending_request.and(station.checkpoint.as_ref()))
                 .map(|checkpoint| checkpoint.get_grant());
+            let previous_grant = station.get_grant();
             if !is_lost && station.deliver_packet(self.now, &transmission.packet) {
                 self.monitor.handle_output(grant, transmission.send_time);
+            }
+            let won_slot =
+                (station.get_grant().filter(|_| previous_grant.is_none())).map(|it| it.slot);
+            if self
+                .last_presenter
+                .is_some_and(|it| Some(it.slot) == won_slot)
+            {
+                self.presenter_slot_winner = Some(index);
             }
             // A rival's packet may end a suspended grant.
             let is_holder_packet = !matches!(

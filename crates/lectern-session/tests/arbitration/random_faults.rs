@@ -79,11 +79,16 @@ fn apply_restart(network: &mut Network, generator: &mut ChaCha8Rng) {
 pub fn has_converged(network: &Network) -> bool {
     let views = || network.stations.iter().map(|station| &station.view);
     let sender_count = network.count_senders();
+    let is_slot_kept = network.last_presenter.is_some_and(|presenter| {
+        let mut grants = network.stations.iter().filter_map(Station::get_grant);
+        grants.all(|grant| grant.slot != presenter.slot)
+    });
     let is_served = |(index, station): (usize, &Station)| {
         let is_restricted = network.is_slot_reserved && network.called_index != Some(index);
+        let is_excluded = is_slot_kept && station.view.presenter_status == PresenterStatus::Idle;
         let is_request_served = station.view.floor_status == FloorStatus::Idle
             || network.is_on_air(index)
-            || sender_count >= 4 - usize::from(is_restricted);
+            || sender_count >= 4 - usize::from(is_restricted || is_excluded);
         let is_question_served = !station.has_question
             || station.view.presenter.is_none()
             || network.is_on_air(index)

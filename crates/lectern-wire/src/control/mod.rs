@@ -18,7 +18,7 @@ pub use description::{GrantDescription, PresenterState};
 pub use short_grant::{
     Schedule, ShortBid, ShortGrantBody, Submission, TimeSlot, TimeSlotId, is_outside_arbitration,
 };
-pub use table::{RelayedGrant, TableEntry};
+pub use table::{RelayedGrant, SilentPresenter, TableEntry};
 
 use crate::{PacketKind, ParseError, Reader};
 

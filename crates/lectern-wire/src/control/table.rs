@@ -15,6 +15,7 @@ const SILENT_RESERVER_FLAG: u8 = 1 << 2;
 const RELEASED_NONCE_FIELD: u8 = 1;
 const GRANT_FIELD: u8 = 2;
 const RESERVER_NONCE_FIELD: u8 = 3;
+const SILENT_PRESENTER_FIELD: u8 = 4;
 
 /// Another station's grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,15 @@ pub struct RelayedGrant<'a> {
     pub verified_silence: Duration,
     /// The state that the grant's holder last announced.
     pub description: GrantDescription<'a>,
+}
+
+/// A presenter that has fallen silent without a release, and whose slot is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SilentPresenter {
+    /// The nonce of its grant.
+    pub nonce: u64,
+    /// Time since its last announcement arrived.
+    pub age: Duration,
 }
 
 /// The sender's record of one slot.
@@ -46,6 +56,8 @@ pub struct TableEntry<'a> {
     pub released_nonce: Option<u64>,
     /// The current grant.
     pub grant: Option<RelayedGrant<'a>>,
+    /// The presenter for which the slot is kept.
+    pub silent_presenter: Option<SilentPresenter>,
 }
 
 impl<'a> TableEntry<'a> {
@@ -63,12 +75,19 @@ impl<'a> TableEntry<'a> {
             reserver_nonce: None,
             released_nonce: None,
             grant: None,
+            silent_presenter: None,
         };
         while let Some((field_type, mut value)) = reader.read_field()? {
             match field_type {
                 RELEASED_NONCE_FIELD => entry.released_nonce = Some(value.read_u64()?),
                 GRANT_FIELD => entry.grant = Some(RelayedGrant::read(&mut value)?),
                 RESERVER_NONCE_FIELD => entry.reserver_nonce = Some(value.read_u64()?),
+                SILENT_PRESENTER_FIELD => {
+                    entry.silent_presenter = Some(SilentPresenter {
+                        nonce: value.read_u64()?,
+                        age: Duration::from_millis(value.read_u32()?.into()),
+                    });
+                }
                 _ => {}
             }
         }
@@ -91,6 +110,12 @@ impl<'a> TableEntry<'a> {
         }
         if let Some(nonce) = self.reserver_nonce {
             write_field(body, RESERVER_NONCE_FIELD, |value| value.put_u64(nonce));
+        }
+        if let Some(SilentPresenter { nonce, age }) = self.silent_presenter {
+            write_field(body, SILENT_PRESENTER_FIELD, |value| {
+                value.put_u64(nonce);
+                value.put_u32(age.as_millis().try_into().unwrap_or(u32::MAX));
+            });
         }
     }
 }

@@ -27,6 +27,7 @@ fn build_full_announcement(name: &str) -> Control<'_> {
         has_possible_winner: true,
         has_silent_reserver: false,
         reserver_nonce: None,
+        silent_presenter: None,
         released_nonce: Some(99),
         grant: Some(RelayedGrant {
             nonce: 10 + Slot::index(slot) as u64,

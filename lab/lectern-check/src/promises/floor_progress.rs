@@ -11,11 +11,14 @@ use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Truth};
 
 const PROGRESS_LIMIT: Micros = 10 * SECOND;
 const MAX_BACKOFF: Micros = 60 * SECOND;
+/// The longest time for which the last free slot may be kept for a silent presenter.
+const KEEPING_LIMIT: Micros = 600 * SECOND;
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
     let roles =
         Vec::from_iter(Role::iter_all().map(|role| (role, find_granted_times(truth, role))));
     let reserved_times = find_reserved_times(truth, &roles);
+    let kept_times = find_kept_times(truth, &roles);
     for (index, process) in truth
         .run
         .processes
@@ -30,6 +33,8 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             .map(|role_grant| role_grant.period.span.clone())
             .collect();
         let slot_requests = &(&process.find_floor_request_times() - &holdings) - &reserved_times;
+        let excluded_times = &kept_times - &find_role_request_times(process);
+        let slot_requests = &slot_requests - &excluded_times;
         let presenter_requests = find_presenter_requests(truth, index);
         for (role, occupied) in &roles {
             let requests = if *role == Role::Presenter {
@@ -80,13 +85,53 @@ fn find_reserved_times(truth: &Truth, roles: &[(Role, TimeSet)]) -> TimeSet {
             Timeline::from_iter(changes).select_times(&ALL_TIME, |&is_reserved| is_reserved);
         &times & &presenter.leases
     });
+    &TimeSet::from_iter(reservations) - &find_two_free_times(roles)
+}
+
+/// Returns the instants at which the only free slot is that of a presenter that fell silent without a release.
+fn find_kept_times(truth: &Truth, roles: &[(Role, TimeSet)]) -> TimeSet {
+    let mut kept_times = Vec::new();
+    for (role, occupied) in roles {
+        let grants = truth.grants.iter();
+        for grant in grants.filter(|grant| Role::Slot(grant.id.slot) == *role) {
+            for silence_start in grant
+                .traffic
+                .presenter_announcements
+                .iter()
+                .map(|span| span.end)
+            {
+                let window = silence_start..silence_start + KEEPING_LIMIT;
+                let ends = truth.grants.iter().flat_map(|other| {
+                    let slot_announcements = (other.id.slot == grant.id.slot)
+                        .then_some(&other.traffic.other_announcements);
+                    std::iter::once(&other.traffic.presenter_announcements)
+                        .chain(slot_announcements)
+                });
+                let ends =
+                    ends.filter_map(|times| Some(times.find_overlapping(&window).next()?.start));
+                let releases = grant
+                    .traffic
+                    .releases
+                    .iter()
+                    .map(|release| release.send_time);
+                let end = (ends.chain(releases.filter(|time| window.contains(time))))
+                    .fold(window.end, Micros::min);
+                kept_times
+                    .push(occupied.complement_within(&(silence_start..end.max(silence_start))));
+            }
+        }
+    }
+    &TimeSet::from_iter(kept_times) - &find_two_free_times(roles)
+}
+
+fn find_two_free_times(roles: &[(Role, TimeSet)]) -> TimeSet {
     let (mut one_free, mut two_free) = (TimeSet::default(), TimeSet::default());
     for (_, occupied) in roles.iter().filter(|(role, _)| *role != Role::Presenter) {
         let free = occupied.complement_within(&ALL_TIME);
         two_free = &two_free | &(&one_free & &free);
         one_free = &one_free | &free;
     }
-    &TimeSet::from_iter(reservations) - &two_free
+    two_free
 }
 
 /// Returns the instants at which `process` need not make progress.
@@ -133,9 +178,8 @@ fn find_outages(truth: &Truth, process: &Process) -> TimeSet {
     ])
 }
 
-/// Returns the instants at which the process asks for the presenter role and is the holder of a slot.
-fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
-    let process = &truth.run.processes[index];
+/// Returns the instants at which the user of `process` asks for the presenter role.
+fn find_role_request_times(process: &Process) -> TimeSet {
     let changes = process
         .commands
         .iter()
@@ -146,8 +190,12 @@ fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
             | CommandSummary::ReleaseFloor => Some((entry.submit_time, false)),
             _ => None,
         });
-    let requests =
-        Timeline::from_iter(changes).select_times(&process.lifetime, |&is_requested| is_requested);
+    Timeline::from_iter(changes).select_times(&process.lifetime, |&is_requested| is_requested)
+}
+
+/// Returns the instants at which the process asks for the presenter role and is the holder of a slot.
+fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
+    let requests = find_role_request_times(&truth.run.processes[index]);
     let eligible: TimeSet = truth
         .role_grants
         .iter()

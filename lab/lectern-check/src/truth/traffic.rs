@@ -36,6 +36,10 @@ pub struct GrantTraffic {
     pub sound_and_control_byte_counts: BTreeMap<i64, u64>,
     /// The send time and the body size of each file packet, and whether its sender received it.
     pub file_packets: Vec<(Micros, u32, bool)>,
+    /// The send times of the broadcast announcements in which it presents.
+    pub presenter_announcements: TimeSet,
+    /// The same for those in which it does not.
+    pub other_announcements: TimeSet,
     last_presenting_time: Option<Micros>,
     bursts: Vec<Burst>,
 }
@@ -154,6 +158,14 @@ impl GrantTraffic {
         let was_presenting = self
             .last_presenting_time
             .is_some_and(|time| send_time < time + EXPIRY_LIMIT);
+        let instant = send_time..send_time + 1;
+        match role {
+            AnnouncedRole::Presenter => self
+                .presenter_announcements
+                .push_span(instant, MAX_PACKET_GAP),
+            AnnouncedRole::Slot => self.other_announcements.push_span(instant, MAX_PACKET_GAP),
+            AnnouncedRole::None => {}
+        }
         if role == AnnouncedRole::Presenter {
             self.last_presenting_time = Some(send_time);
         } else if role == AnnouncedRole::None || was_presenting {

@@ -81,6 +81,7 @@ impl SlotRecord {
         TableEntry {
             slot,
             is_certain,
+            silent_presenter: None,
             has_silent_reserver,
             reserver_nonce,
             has_possible_winner,
