@@ -112,19 +112,35 @@ fn repair_costs_a_live_film_little() {
     assert_live_cost("film");
 }
 
-#[test]
-fn presenter_alone_repairs_outages_within_the_targets() {
-    let report = simulate_passing_run(&load_scenario("lesson/short-outages"));
+/// Asserts the p95 of the repair times. Each limit is a time plus a factor of the outage's length.
+fn assert_repair_times(scenario: &Scenario, limits: [(f64, f64); 2]) {
+    let report = simulate_passing_run(scenario);
     let groups = group_outages(&report.lesson_outages);
     assert_eq!(groups.len(), 3, "{report}");
     for group in groups {
-        let ([_, playable_s], [_, stored_s]) = (group.playable_s, group.stored_s);
-        assert!(
-            playable_s.is_some_and(|time_s| time_s <= 4.0 + 0.35 * group.length_s)
-                && stored_s.is_some_and(|time_s| time_s <= 10.0 + group.length_s),
-            "{group:?}"
-        );
+        for ([_, time_s], (base_s, factor)) in
+            [group.playable_s, group.stored_s].into_iter().zip(limits)
+        {
+            let limit_s = base_s + factor * group.length_s;
+            assert!(time_s.is_some_and(|time_s| time_s <= limit_s), "{group:?}");
+        }
     }
+}
+
+#[test]
+fn presenter_alone_repairs_outages_within_the_targets() {
+    assert_repair_times(
+        &load_scenario("lesson/short-outages"),
+        [(4.0, 0.35), (10.0, 1.0)],
+    );
+}
+
+#[test]
+fn repairer_repairs_outages_within_the_targets() {
+    let mut scenario = load_scenario("lesson/short-outages");
+    scenario.stations.repairer = [scenario.station_count].into_iter().collect();
+    scenario.station_count += 1;
+    assert_repair_times(&scenario, [(2.0, 0.1), (5.0, 0.25)]);
 }
 
 #[test]
