@@ -1,6 +1,6 @@
 # A stall of the host fails tests that measure real time
 
-**Found by** CI, and traced by a model. Open.
+**Found by** CI, and traced by a model. Open. [One rule](stall-rule.md) has since replaced the allowances below.
 
 **How it showed.** On commit d79aa1b, while the hypervisor withheld up to 50% of the CPU time, CI failed `av1_senders_keep_their_grants_through_a_silence_of_4900_ms`, `real_station_resumes_through_a_crash_loop_beside_its_clone` and
 `no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped`. In the first, one listener lost about 200 ms of all four speakers. The messages of the other two were not kept.

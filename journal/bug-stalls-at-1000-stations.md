@@ -1,6 +1,6 @@
 # A host does not run each of 1,000 stations in time
 
-**Found by** CI, and traced by a model. Open.
+**Found by** CI, and traced by a model. Open. [One rule](stall-rule.md) has since replaced the allowances below.
 
 **How it showed.** `default_codec_keeps_the_promises_for_1000_stations` failed on commit 49abdd8, at 11% steal, with one violation of `agreement` that lasted 3 ms and with no `host_overload`: station 130 had logged
 `silence_ms` 1003, and the holder had been silent for 1,870 ms.

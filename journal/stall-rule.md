@@ -37,6 +37,9 @@ Steal counts only if the thread runs in that sample or the next, so a thread tha
 `tests/host_stalls.rs` injects three sleeps or busy loops of 300 ms into a speaker's or a listener's protocol thread, and each run fails. A foreign thread that takes the core of the speaker, the bus or
 the listener for 300 ms makes the run invalid. A guest cannot cause steal, so its attribution has unit tests only.
 
+Under a load average of about 100 from other programs, one browser test failed with 20 ms of stall for a delay of 46 ms. Its relay runs in the test's own process, which the path had omitted.
+That process is now on the path. The run was not repeated, so this cause is not confirmed.
+
 ## Limits
 
 - A thread's core is sampled every 20 ms, and less often among many threads. A thread that visits a core between two samples is missed.

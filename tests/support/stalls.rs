@@ -61,8 +61,8 @@ pub fn find_media_stall(monitor: &StallMonitor, kinds: &[MediaKind], span: Range
     });
     let prefixes = Vec::from_iter(media_prefixes.chain(TRANSPORT_THREADS));
     let is_on_path = |process: &Process, name: &str| {
-        // A Rust test's own threads send and receive its media.
-        process.id == std::process::id()
+        // The test's own threads send, relay and receive media.
+        process.id == monitor.root_id
             || is_ffmpeg(process)
             || prefixes.iter().any(|prefix| name.starts_with(*prefix))
     };

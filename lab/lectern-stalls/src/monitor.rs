@@ -26,7 +26,11 @@ struct State {
 }
 
 /// Samples the threads of a process and of its descendants, until the calling process exits.
-pub struct StallMonitor(Arc<Mutex<State>>);
+pub struct StallMonitor {
+    /// The ID of that process.
+    pub root_id: u32,
+    state: Arc<Mutex<State>>,
+}
 
 impl StallMonitor {
     /// Starts to sample the process `root_id`, on the cores of the calling process.
@@ -38,12 +42,12 @@ impl StallMonitor {
         let (thread_state, core_meter) = (state.clone(), CoreMeter::start());
         let builder = thread::Builder::new().name(THREAD_NAME.into());
         (builder.spawn(move || run_sampler(&thread_state, core_meter))).unwrap();
-        Self(state)
+        Self { root_id, state }
     }
 
     /// Returns what `function` computes from all processes that the monitor has seen.
     pub fn inspect_processes<T>(&self, function: impl FnOnce(&[Process]) -> T) -> T {
-        function(&self.0.lock().unwrap().sampler.processes)
+        function(&self.state.lock().unwrap().sampler.processes)
     }
 
     /// Returns the longest stall of one thread within `span`, on the observer clock. It waits for the span's end.
@@ -57,7 +61,7 @@ impl StallMonitor {
         is_thread_on_path: impl Fn(&Process, &str) -> bool,
     ) -> Stall {
         let span = span.start..span.end + ACCOUNTING_DELAY;
-        while self.0.lock().unwrap().sample_time < span.end {
+        while self.state.lock().unwrap().sample_time < span.end {
             sleep_for(SAMPLE_INTERVAL);
         }
         self.inspect_processes(|processes| {

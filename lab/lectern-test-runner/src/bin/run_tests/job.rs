@@ -94,22 +94,24 @@ pub fn list_browser_jobs() -> Result<Vec<Job>> {
 
 /// Lists the documentation tests, and with `has_checks` the linters, the installation test and the fuzzers.
 pub fn list_cargo_jobs(has_checks: bool) -> Result<Vec<Job>> {
-    let doc_tests = "cargo test --release --workspace --locked --no-fail-fast --doc";
-    let mut jobs = vec![Job::new("doc-tests", &Vec::from_iter(doc_tests.split(' ')))];
+    let command_line = "cargo test --release --workspace --locked --no-fail-fast --doc";
+    let doc_tests = Job::new("doc-tests", &Vec::from_iter(command_line.split(' ')));
     if !has_checks {
-        return Ok(jobs);
+        return Ok(vec![doc_tests]);
     }
-    for (name, command_line) in [
-        ("fuzz/build", &["fuzz/run", "--build"][..]),
-        ("lint", &["scripts/lint"]),
-        ("installation", &["packaging/test-installation"]),
-    ] {
-        // Cargo locks the build directory, so a second job would idle on its cores.
-        jobs.push(Job {
-            core_count: BUILD_CORE_COUNT,
-            predecessor: jobs.last().map(|job| job.name.clone()),
-            ..Job::new(name, command_line)
-        });
+    let create_build_job = |name, command_line| Job {
+        core_count: BUILD_CORE_COUNT,
+        ..Job::new(name, command_line)
+    };
+    let mut jobs = vec![
+        create_build_job("fuzz/build", &["fuzz/run", "--build"]),
+        create_build_job("lint", &["scripts/lint"]),
+        create_build_job("installation", &["packaging/test-installation"]),
+        doc_tests,
+    ];
+    // Cargo locks the build directory, so these run in sequence. Each takes over the cores of the one before it.
+    for index in 1..jobs.len() {
+        jobs[index].predecessor = Some(jobs[index - 1].name.clone());
     }
     for process_name in read_output("fuzz/run", &["--list"])?.lines() {
         let command_line = ["fuzz/run", "--process", process_name];
