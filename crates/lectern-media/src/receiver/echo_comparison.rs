@@ -19,6 +19,8 @@ const MAX_AGREEMENT_NANOS: i64 = 10_000_000;
 /// the two downlinks causes.
 const SPREAD_FACTOR: i64 = 2;
 const BLOCK_LIFETIME_NANOS: i64 = 3_000_000_000;
+/// The newest blocks last twice as long. They bridge an overflow, which passes few audio packets.
+const LASTING_BLOCK_COUNT: usize = 12;
 /// Covers the drift of the clocks during a block's lifetime.
 const DRIFT_MARGIN_NANOS: i64 = 1_000_000;
 
@@ -81,8 +83,11 @@ impl EchoComparison {
     /// Forgets the blocks that are too old at `now_nanos`.
     #[inline]
     pub fn remove_expired_blocks(&mut self, now_nanos: i64) {
-        let is_expired = |block: &mut Block| now_nanos - block.end_nanos > BLOCK_LIFETIME_NANOS;
-        while self.blocks.pop_front_if(is_expired).is_some() {
+        while let Some(oldest) = self.blocks.front()
+            && let is_lasting = self.blocks.len() <= LASTING_BLOCK_COUNT
+            && now_nanos - oldest.end_nanos > BLOCK_LIFETIME_NANOS << u32::from(is_lasting)
+        {
+            self.blocks.pop_front();
             self.update_offset_range();
         }
     }

@@ -18,7 +18,7 @@ const UTILIZATION: f64 = 0.8;
 /// A smaller rise is not worth new settings.
 const MIN_GAIN: f64 = 1.04;
 /// A bound of this share of the estimate shows that jitter does not hide the airtime.
-const MIN_MATCHING_SHARE: f64 = 0.9;
+const MIN_MATCHING_SHARE: f64 = 0.65;
 /// The weight of one bound in the share of those that match.
 const MATCH_WEIGHT: f64 = 0.125;
 /// A fall of the estimate to this share, this soon after a rise, refutes the bound. A token bucket

@@ -280,9 +280,16 @@ impl CapacityEstimator {
             + self
                 .noise
                 .mul_f64(2.0 + self.noise.div_duration_f64(NOISE_SCALE));
+        // An overflow passes few packets, whose delays are noisy enough to hide its queue.
+        let threshold = match accepted_kbps < sent_kbps * SHORT_OVERFLOW_SHARE {
+            true => threshold.min(MIN_OVERFLOW_DELAY),
+            false => threshold,
+        };
         if queue_delay <= threshold {
-            self.delivery_ratio +=
-                (echoed_kbps / sent_kbps - self.delivery_ratio) * DELIVERY_RATIO_WEIGHT;
+            if queue_delay < MIN_OVERFLOW_DELAY {
+                self.delivery_ratio +=
+                    (echoed_kbps / sent_kbps - self.delivery_ratio) * DELIVERY_RATIO_WEIGHT;
+            }
             self.backoff = None;
             self.airtime.record_passed_rate(sent_kbps);
             if !(self.is_slot_slow() && self.follow_airtime(now, windows)) {
