@@ -95,6 +95,25 @@ fn collapsed_slot_in_rain_loses_under_2_points_of_sound_beyond_the_floor() {
 }
 
 #[test]
+fn collapse_is_followed_through_30_ms_of_jitter() {
+    let _cores = support::reserve_cores(1);
+    let mut scenario = load_scenario("links/capacity-collapse");
+    scenario.channel.jitter_ms = 30.0;
+    for seed in 1..=3 {
+        scenario.seed = seed;
+        let report = simulate_and_check(&scenario).unwrap();
+        let loss_percent = report.get_metric("slowed_audio_loss_percent").unwrap();
+        assert!(loss_percent < 1.0, "{loss_percent}% with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "audio_playout")]
+fn known_issue_station_that_starts_in_a_fall_of_capacity_plays_late_sound() {
+    assert_seeds_pass(load_scenario("links/join-in-a-fall"), 1..=1);
+}
+
+#[test]
 fn speaker_with_only_audio_follows_a_collapse() {
     let _cores = support::reserve_cores(1);
     for rate_kbps in [200, 300, 400] {
@@ -126,6 +145,17 @@ fn burst_delivery_carries_all_media() {
         "burst-delivery",
         &[
             ("audio_loss_percent", 0.0..0.5),
+            ("video_loss_percent", 0.0..0.5),
+        ],
+    );
+}
+
+#[test]
+fn jitter_of_100_ms_carries_all_media() {
+    assert_metrics(
+        "high-jitter",
+        &[
+            ("audio_loss_percent", 0.0..1.0),
             ("video_loss_percent", 0.0..0.5),
         ],
     );

@@ -97,6 +97,24 @@ fn enlarge_screen_frames(records: &mut Records, slot_rate_kbps: u32) {
 }
 
 #[test]
+fn slow_slot_adds_no_airtime_for_the_chain_that_a_station_has() {
+    // The frame of 11 s references the one of 10 s, and takes 1 s.
+    assert_limit("screen_freshness", [14.0, 14.001], |records, time_s| {
+        enlarge_screen_frames(records, 320);
+        for record in records.get_log(0) {
+            if let StationEvent::Input(input) = &mut record.event
+                && input.kind == MediaKind::Screen
+                && (5 * SECOND..12 * SECOND).contains(&input.capture_time)
+            {
+                input.reference_distance = 1;
+            }
+        }
+        records.remove_outputs(1, MediaKind::Screen, 11.0, 13.0);
+        records.find_output(1, MediaKind::Screen, 13.0).time = to_micros(time_s);
+    });
+}
+
+#[test]
 fn slow_slot_adds_a_pictures_airtime_to_its_deadlines() {
     // At 128 kbit/s the airtime counts at a quarter of the slot, although sound leaves less.
     for (rate_kbps, airtime_s) in [(1250, 0.0), (1120, 0.2), (320, 1.0), (128, 6.25)] {

@@ -289,7 +289,7 @@ impl Stream<'_> {
         let is_screen = self.source.kind == MediaKind::Screen;
         let frame = (self.source.find_current_frame(timer.start)).filter(|_| is_screen);
         frame.map_or(0, |frame| {
-            self.grant.compute_airtime_allowance(frame, timer)
+            self.grant.compute_airtime_allowance(frame, None, timer)
         })
     }
 

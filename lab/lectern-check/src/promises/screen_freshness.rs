@@ -60,7 +60,9 @@ fn find_fresh_times(stream: &Stream) -> TimeSet {
             let next_frame = stream.source.find_frame_from(replacement_time);
             let expiry_time = window.end
                 + next_frame.map_or(0, |frame| {
-                    stream.grant.compute_airtime_allowance(frame, &window)
+                    stream
+                        .grant
+                        .compute_airtime_allowance(frame, Some(output.frame), &window)
                 });
             output.time
                 ..next_time

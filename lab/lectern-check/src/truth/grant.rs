@@ -126,8 +126,14 @@ impl Grant {
     }
 
     /// Returns the time that the screen's `frame` and its chain take at the capacity that sound and
-    /// control leave, if the slot is slow in `window`. Otherwise it returns 0.
-    pub fn compute_airtime_allowance(&self, frame: &Frame, window: &Span) -> Micros {
+    /// control leave, if the slot is slow in `window`. Otherwise it returns 0. A station that has output
+    /// `shown` needs only the later frames of the chain.
+    pub fn compute_airtime_allowance(
+        &self,
+        frame: &Frame,
+        shown: Option<&Frame>,
+        window: &Span,
+    ) -> Micros {
         let rate_kbps = self.find_min_slot_rate_kbps(window);
         if rate_kbps >= SLOW_SLOT_RATE_KBPS {
             return 0;
@@ -138,7 +144,7 @@ impl Grant {
         let used_kbps = used_bit_count / (1000 * seconds.count() as u64);
         let picture_kbps = (u64::from(rate_kbps).saturating_sub(used_kbps))
             .max(u64::from(rate_kbps) / MIN_PICTURE_SHARE_DIVISOR);
-        let chain_bytes = self.sources[MediaKind::Screen as usize].count_chain_bytes(frame);
+        let chain_bytes = self.sources[MediaKind::Screen as usize].count_chain_bytes(frame, shown);
         (8000 * chain_bytes / picture_kbps) as Micros
     }
 

@@ -99,13 +99,19 @@ impl Source {
             })
     }
 
-    /// Returns the size of `frame` and of the frames that decoding it requires.
-    pub fn count_chain_bytes(&self, frame: &Frame) -> u64 {
+    /// Returns the size of `frame` and of the frames that decoding it requires, apart from `shown` and
+    /// earlier ones.
+    pub fn count_chain_bytes(&self, frame: &Frame, shown: Option<&Frame>) -> u64 {
         let chain = std::iter::successors(Some(frame), |frame| {
             let distance = Some(frame.reference_distance).filter(|&distance| distance > 0)?;
             self.find_frame(FrameIndex(frame.index.0.wrapping_sub(distance.into())))
         });
-        chain.map(|frame| u64::from(frame.byte_count)).sum()
+        let is_new =
+            |frame: &&Frame| shown.is_none_or(|shown| frame.capture_time > shown.capture_time);
+        chain
+            .take_while(is_new)
+            .map(|frame| u64::from(frame.byte_count))
+            .sum()
     }
 
     /// Returns the first frame that was captured at or after `time`. Of a page, that is its preview.
