@@ -112,7 +112,8 @@ fn every_action_is_executed_or_listed_as_refused() {
     assert_eq!(run.read_metric("grant_count"), 3.0);
     let report = run.read_report();
     for (name, tally) in report["promises"].as_object().unwrap() {
-        assert_ne!(tally["checked"], 0, "{name}");
+        // These stations do not record. `tests/lesson.rs` has samples of that promise on real processes.
+        assert_eq!(tally["checked"] == 0, name == "lesson_integrity", "{name}");
     }
     assert_ne!(
         report["checks"]["observer_agreement"]["checked"]
