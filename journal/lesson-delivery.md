@@ -33,3 +33,7 @@ two have over 40% each, and a file gets the slot at the first pause.
 
 A station's own repair packets were first passed to its engine like any other. Once they no longer were, a test showed that a station
 back from an outage could move the end of the presenter's turn back by 40 s with its catalog. The own echo had been correcting that. An own turn is now dated only by its capture.
+
+A second one: we expected a speaker to keep its grant through an outage of its uplink. It does so only while it is alone on the channel. Beside any other holder
+it hears that its slot is free, and releases it after about 7 s. So a repairer made a 60 s outage cost 55 s for good, and the metrics hid that, because they counted only the time with a grant.
+Keeping the grant would have changed arbitration, and would still fail beside a successor. The turn now goes on in the log alone, under the lost grant.

@@ -19,7 +19,7 @@ use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
-    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
+    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit, WaitReason,
 };
 use lectern_wire::control::{
     ShortGrantBody, is_ending_release, is_outside_arbitration, is_release, is_user_release,
@@ -57,6 +57,8 @@ pub struct Station {
     receivers: [SlotReceiver; SLOT_COUNT],
     /// The grant that this station holds, and its media.
     sender: Option<(GrantId, Box<MediaSender>)>,
+    /// A lost grant whose turn goes on in the lesson's log, while its user's request waits for the uplink.
+    kept_sender: Option<(GrantId, Box<MediaSender>)>,
     /// The grant of an earlier process, until this one holds a grant.
     restored_grant: Option<(GrantId, Box<GrantCounters>)>,
     /// Whether the sender may have a packet ready. Repair keeps this true while any picture is sent.
@@ -111,6 +113,7 @@ impl Station {
             audio_lookahead: Duration::ZERO,
             receivers: Default::default(),
             sender: None,
+            kept_sender: None,
             restored_grant: None,
             has_pending_media: false,
             monitor: LinkMonitor::default(),
@@ -247,14 +250,14 @@ impl Station {
 
     /// Queues an encoded frame and returns its identity. The driver passes every frame, in order.
     ///
-    /// Returns `None` if the station holds no grant or the user did not request this source.
+    /// Returns `None` if the station neither holds a grant nor [keeps one](Self::get_kept_grant), or the user did not request this source.
     pub fn handle_frame(
         &mut self,
         now: LocalTime,
         kind: MediaKind,
         frame: InputFrame,
     ) -> Result<Option<(GrantId, FrameIndex)>, FrameError> {
-        match &mut self.sender {
+        match self.sender.as_mut().or(self.kept_sender.as_mut()) {
             Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
                 let permit = self.floor.get_send_permit(now);
                 if kind == MediaKind::Video && permit.is_some_and(|permit| !permit.allows_video) {
@@ -541,8 +544,7 @@ impl Station {
     }
 
     fn get_scene(&self) -> SceneId {
-        self.sender
-            .as_ref()
+        (self.sender.as_ref().or(self.kept_sender.as_ref()))
             .map(|(_, sender)| sender.get_scene())
             .unwrap_or_default()
     }
@@ -561,6 +563,9 @@ impl Station {
             }
         }
         self.requested_sources = requested_sources;
+        if requested_sources.is_none() {
+            self.end_kept_turn(now);
+        }
         self.state.set_sources(now, requested_sources);
     }
 
@@ -605,6 +610,10 @@ impl Station {
         let held_grant = view.floor_status.grant();
         if held_grant != self.sender.as_ref().map(|(grant, _)| *grant) {
             self.replace_sender(now, held_grant);
+        }
+        // A speaker that waits for a slot that others hold is off air, whatever its link does.
+        if view.floor_status == FloorStatus::Waiting(WaitReason::AllSlotsHeld) {
+            self.end_kept_turn(now);
         }
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());

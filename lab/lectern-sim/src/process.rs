@@ -513,8 +513,8 @@ impl Process {
                 self.floor_status = view.floor_status;
                 if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) {
                     self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
-                    self.reconcile_players()?;
                 }
+                self.reconcile_players()?;
                 self.apply_encoder_rates()?;
             }
             Event::StateChanged(view) => self.state_view = *view,
@@ -571,7 +571,7 @@ impl Process {
 
     fn reconcile_players(&mut self) -> Result<()> {
         let (now, media) = (self.get_local_time(), get_available_media(&self.screen));
-        let grant = self.grant.map(|(grant, _)| grant);
+        let grant = (self.grant.map(|(grant, _)| grant)).or(self.station.get_kept_grant());
         while let Some(action) = self.lifecycle.poll_action(media, grant) {
             let deck = self.deck.as_mut();
             match (action, deck) {

@@ -31,7 +31,7 @@ use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::{DEFAULT_PLAYOUT_DELAY, LIP_SYNC_LIMIT};
 use lectern_types::{ContentClass, FrameIndex, InputFrame, Layer, LocalTime, MediaKind, SceneId};
 use lectern_wire::lesson::record::{AudioFrame, RecordContent};
-use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
+use lectern_wire::media::{FrameHeader, MAX_AUDIO_FRAME_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS};
 
 use self::adaptation::{compute_packet_interval, get_picture_rate_kbps};
 use self::audio::{AudioId, AudioQueue};
@@ -50,7 +50,7 @@ use self::stream::StreamQueue;
 use self::video_limit::VideoLimit;
 use crate::log::{LogWriter, build_picture_content};
 use crate::loss_model::LossModel;
-use crate::{FrameError, LinkState, MediaConfig};
+use crate::{FrameError, LinkState, MAX_FRAME_BYTES, MediaConfig};
 
 const VIDEO: usize = 0;
 const SCREEN: usize = 1;
@@ -73,6 +73,8 @@ type Streams = [StreamQueue; STREAM_COUNT];
 pub struct MediaSender {
     /// The turn's logs. Each frame that is accepted becomes a record, and the caller adds the events.
     pub log: LogWriter,
+    /// Whether frames only enter `log`, because the grant is lost.
+    pub is_log_only: bool,
     playout_delay: Duration,
     configured_rate_kbps: u32,
     /// Applies while the slot is slower than `configured_rate_kbps`.
@@ -118,6 +120,7 @@ impl MediaSender {
     pub fn new(config: &MediaConfig, now: LocalTime, seed: u64) -> Self {
         Self {
             log: LogWriter::default(),
+            is_log_only: false,
             playout_delay: config.playout_delay,
             configured_rate_kbps: config.slot_rate_kbps,
             video_limit: None,
@@ -197,8 +200,12 @@ impl MediaSender {
             MediaKind::Audio => {
                 let log_offset = self.log.get_end(Layer::Base).offset;
                 let id = AudioId { index, log_offset };
-                self.audio
-                    .push_frame(now, id, frame.clone(), first_deadline)?;
+                if self.is_log_only {
+                    FrameError::check_length(&frame.data, MAX_AUDIO_FRAME_BYTES)?;
+                } else {
+                    self.audio
+                        .push_frame(now, id, frame.clone(), first_deadline)?;
+                }
                 let content = RecordContent::Audio(AudioFrame {
                     index,
                     rtp_timestamp: frame.rtp_timestamp,
@@ -206,6 +213,9 @@ impl MediaSender {
                 });
                 self.log
                     .append_record(Layer::Base, frame.capture_time, content);
+                if self.is_log_only {
+                    return Ok(index);
+                }
                 self.audio_rate.record_frame(&frame);
                 if self.is_slot_slow() {
                     let batching = self.plan_audio_batching(first_deadline + delay - now);
@@ -258,6 +268,11 @@ impl MediaSender {
                 Some(ContentClass::Still) | None => Layer::Base,
             });
         }
+        if self.is_log_only {
+            FrameError::check_length(&frame.data, MAX_FRAME_BYTES)?;
+            self.log_picture(stream, &header, frame);
+            return Ok(());
+        }
         self.admit_picture(now, stream, &header, frame.data.len())?;
         let deadline = audio_deadline + LIP_SYNC_LIMIT;
         self.streams[stream].push_frame(
@@ -268,13 +283,7 @@ impl MediaSender {
             frame.capture_time,
             deadline,
         )?;
-        if let Some(content) =
-            build_picture_content(SYMBOL_STREAMS[stream], &header, None, &frame.data)
-        {
-            self.log
-                .append_record(header.log_position.layer, frame.capture_time, content);
-        }
-        self.source_scale.byte_counts[stream] += frame.data.len();
+        self.log_picture(stream, &header, frame);
         let index = self.streams[stream].frames.len() - 1;
         self.streams[stream].frames[index].change_time =
             frame.change_age.map(|age| frame.capture_time - age);
@@ -286,6 +295,14 @@ impl MediaSender {
             self.streams[VIDEO].limit_join_time(now);
         }
         Ok(())
+    }
+
+    fn log_picture(&mut self, stream: usize, header: &FrameHeader, frame: &InputFrame) {
+        if let Some(content) =
+            build_picture_content(SYMBOL_STREAMS[stream], header, None, &frame.data)
+        {
+            (self.log).append_record(header.log_position.layer, frame.capture_time, content);
+        }
     }
 
     /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.

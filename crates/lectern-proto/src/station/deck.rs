@@ -15,7 +15,7 @@ pub type PageFrame = (InputFrame, (GrantId, FrameIndex));
 impl Station {
     /// Returns the scene of the newest page or screen frame sent, if this station is on air.
     pub fn get_sent_scene(&self) -> Option<SceneId> {
-        self.sender.is_some().then(|| self.get_scene())
+        (self.sender.is_some() || self.kept_sender.is_some()).then(|| self.get_scene())
     }
 
     /// Starts a new deck of `page_count` pages, at most 65,535, at its first page. A page of the
@@ -60,7 +60,7 @@ impl Station {
     ) -> Result<Vec<PageFrame>, FrameError> {
         self.deck.select_page(page_index)?;
         let sources = self.requested_sources.unwrap_or_default();
-        let sender = self.sender.as_mut();
+        let sender = self.sender.as_mut().or(self.kept_sender.as_mut());
         let Some((grant, sender)) = sender.filter(|_| sources.contains(MediaKind::Screen)) else {
             return Ok(Vec::new());
         };

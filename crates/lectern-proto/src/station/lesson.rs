@@ -210,7 +210,7 @@ impl Station {
     /// Returns the next bytes of a log or repair packet. The driver calls it after
     /// [`Self::update_checkpoint`], so that no later process uses the epoch of stored bytes.
     pub fn poll_lesson_input(&mut self) -> Option<LessonInput> {
-        if let Some((grant, sender)) = &mut self.sender {
+        if let Some((grant, sender)) = self.sender.as_mut().or(self.kept_sender.as_mut()) {
             self.lesson.collect_captured_entries(*grant, sender);
         }
         self.lesson.inputs.as_mut()?.pop_front()
@@ -283,7 +283,7 @@ impl Station {
         self.write_events(now);
         let chair = self.get_chair();
         let lesson = &mut self.lesson;
-        if let Some((grant, sender)) = &mut self.sender
+        if let Some((grant, sender)) = self.sender.as_mut().or(self.kept_sender.as_mut())
             && lesson.events.is_turn_open()
         {
             lesson.collect_own_turn(now, *grant, sender, false, chair);
@@ -306,7 +306,8 @@ impl Station {
     }
 
     fn write_events(&mut self, now: LocalTime) {
-        if let (Some((grant, sender)), Some(sources)) = (&mut self.sender, self.requested_sources) {
+        let sender = self.sender.as_mut().or(self.kept_sender.as_mut());
+        if let (Some((grant, sender)), Some(sources)) = (sender, self.requested_sources) {
             let is_presenter = self.floor_view.presenter_status == PresenterStatus::Presenting;
             let sample_clocks = || {
                 let receivers = self.receivers.iter();
@@ -325,17 +326,35 @@ impl Station {
         }
     }
 
-    /// Replaces the sender by that of `grant`, and ends the logs of the previous one.
+    /// Returns the lost grant whose turn goes on in the lesson's log alone. The driver runs the
+    /// sources for it as for a held one. [`lectern_types::Event::FloorChanged`] follows each change.
+    pub fn get_kept_grant(&self) -> Option<GrantId> {
+        self.kept_sender.as_ref().map(|(grant, _)| *grant)
+    }
+
+    /// Ends the logs of the turn that has no slot any more, if there is one.
+    pub(super) fn end_kept_turn(&mut self, now: LocalTime) {
+        if let Some((grant, mut sender)) = self.kept_sender.take() {
+            let (is_released, chair) = (self.requested_sources.is_none(), self.get_chair());
+            (self.lesson.events).write_end(now, grant, &mut sender.log, is_released);
+            (self.lesson).collect_own_turn(now, grant, &mut sender, true, chair);
+        }
+    }
+
+    /// Replaces the sender by that of `grant`. A recording speaker's turn outlasts a grant that it
+    /// did not release.
     pub(super) fn replace_sender(&mut self, now: LocalTime, grant: Option<GrantId>) {
         if let Some((ended_grant, mut sender)) = self.sender.take() {
-            let is_released = self.requested_sources.is_none();
-            let (has_turn, chair) = (self.lesson.events.is_turn_open(), self.get_chair());
-            (self.lesson.events).write_end(now, ended_grant, &mut sender.log, is_released);
-            if has_turn {
-                self.lesson
-                    .collect_own_turn(now, ended_grant, &mut sender, true, chair);
-            }
+            sender.is_log_only = true;
+            self.kept_sender = self
+                .lesson
+                .events
+                .is_turn_open()
+                .then_some((ended_grant, sender));
             self.lesson.repair_bodies.clear();
+        }
+        if grant.is_some() || self.requested_sources.is_none() || !self.lesson.is_stored() {
+            self.end_kept_turn(now);
         }
         self.sender = grant.map(|grant| {
             let mut sender = self.create_sender(now, grant);

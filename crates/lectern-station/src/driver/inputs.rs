@@ -5,7 +5,7 @@ use std::sync::Weak;
 use lectern_codec::Capture;
 use lectern_ingest::Location;
 use lectern_proto::FrameError;
-use lectern_types::{Command, InputFrame, MediaKind, MediaRates, ScreenSettings};
+use lectern_types::{Command, GrantId, InputFrame, MediaKind, MediaRates, ScreenSettings};
 
 use super::Driver;
 use crate::clock::read_host_clock;
@@ -25,7 +25,7 @@ impl Driver {
         self.reconcile_deck();
         let available_media = self.inputs.get_available_media();
         self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();
-        let grant = self.views.floor.floor_status.grant();
+        let grant = self.get_capture_grant();
         self.forget_stopped_pictures(grant);
         self.inputs.lifecycle.withheld_media = self.find_outdated_media();
         while let Some(action) = self.inputs.lifecycle.poll_action(available_media, grant) {
@@ -39,6 +39,11 @@ impl Driver {
         }
         self.reconcile_ingests();
         self.reconcile_mixer();
+    }
+
+    /// Returns the grant under which the sources run: the held one, or a lost one whose turn the lesson keeps.
+    pub fn get_capture_grant(&self) -> Option<GrantId> {
+        (self.views.floor.floor_status.grant()).or(self.station.get_kept_grant())
     }
 
     /// Adds `kind` to the floor request, or removes it, if there is a request.

@@ -16,15 +16,10 @@ impl Driver {
                 .get_requested_media()
                 .is_some_and(|media| media.contains(kind))
                 && !self.inputs.is_origin_replaced(kind);
+            let grant = self.get_capture_grant().filter(|_| is_selected);
             let Some(input) = self.inputs.get_rtp_input(kind) else {
                 continue;
             };
-            let grant = self
-                .views
-                .floor
-                .floor_status
-                .grant()
-                .filter(|_| is_selected);
             let was_refused = input.is_refused();
             let frames = input.receive_frames(self.clock, grant, playout_margin);
             if input.is_refused() != was_refused {

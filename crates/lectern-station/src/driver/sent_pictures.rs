@@ -27,7 +27,7 @@ impl Driver {
             return;
         }
         self.inputs.sent_pictures[kind as usize] = Some(SentPicture {
-            grant: self.views.floor.floor_status.grant(),
+            grant: self.get_capture_grant(),
             producer: self.inputs.get_producer(kind),
             replacement_time: None,
         });
