@@ -41,9 +41,13 @@ fn repairer_replays_a_lesson_and_relieves_its_presenter() {
 #[test]
 fn last_presenter_finishes_the_repair_and_its_guest_leaves_at_once() {
     let report = simulate_lesson("last-presenter");
-    assert_eq!(
-        [0, 1].map(|station| list_tenures(&report, station).len()),
-        [2, 1]
+    assert_eq!(list_tenures(&report, 0).len(), 2);
+    // The guest holds its slot for 15 s, and may return with last frames that the presenter lost.
+    let tenures = list_tenures(&report, 1);
+    assert!(tenures[0].1 - tenures[0].0 < 15.1, "{tenures:?}");
+    assert!(
+        tenures.len() <= 2 && tenures.iter().all(|&(_, end_s)| end_s < 45.0),
+        "{tenures:?}"
     );
 }
 

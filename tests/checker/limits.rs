@@ -332,3 +332,35 @@ fn focus_of_an_unnamed_presenter_is_tolerated_only_between_two_real_records() {
         assert_eq!(records.is_violated("state_sync"), is_expected);
     }
 }
+
+#[test]
+fn recording_speaker_is_silent_once_it_can_owe_no_repair() {
+    // Station 0 has a turn from 1 to 21 s, and station 1 asks for the floor without winning it.
+    for (station, is_presenter, limit_s) in [(0, true, 1236.5), (0, false, 126.0), (1, false, 26.0)]
+    {
+        assert_limit(
+            "silent_receivers",
+            [limit_s - 0.01, limit_s + 0.01],
+            |records, time_s| {
+                records.get_run_info().is_recording = true;
+                records.add_runner_event(1300.0, RunnerEvent::End);
+                (records.bus).retain(|record| !matches!(record, BusRecord::Packet(packet) if packet.send_time > 21 * SECOND));
+                if is_presenter {
+                    let mut view = build_view(true, FloorStatus::OnAir(GRANT));
+                    view.presenter_status = PresenterStatus::Presenting;
+                    records.add_view(0, 5.0, view);
+                }
+                records.add_command(1, 10.0, CommandSummary::RequestFloor(MediaSet::ALL));
+                for station in [0, 1] {
+                    records.add_command(station, 21.0, CommandSummary::ReleaseFloor);
+                }
+                (records.bus).push(build_packet(
+                    station,
+                    PacketKind::Claim,
+                    to_micros(time_s),
+                    80,
+                ));
+            },
+        );
+    }
+}

@@ -130,33 +130,44 @@ fn last_presenter_repairs_until_its_user_stops_it() {
 
 #[test]
 fn presenters_uplink_outage_is_delivered_when_it_returns() {
-    deliver_uplink_outage("", 8);
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let _listener = start_recorder(&mut network, 1, "");
+    let presenter = start_presenter(&mut network);
+    deliver_uplink_outage(&mut network, &presenter, [0, 1], 8);
 }
 
 #[test]
-fn presenter_that_hears_a_repairer_keeps_its_turn_without_a_grant() {
-    deliver_uplink_outage("--repair", 20);
+fn guest_keeps_its_turn_after_an_uplink_outage_has_cost_its_grant() {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let _presenter = start_presenter(&mut network);
+    let guest = start_recorder(&mut network, 1, "");
+    guest.acquire_floor();
+    sleep(Duration::from_secs(1));
+    deliver_uplink_outage(&mut network, &guest, [1, 0], 20);
 }
 
-fn deliver_uplink_outage(listener_options: &str, duration_s: usize) {
-    let mut network = TestNetwork::start(Profile::Lossy, 1);
-    let listener = start_recorder(&mut network, 1, listener_options);
-    let presenter = start_presenter(&mut network);
-    if !listener_options.is_empty() {
-        wait_until("the repairer has a slot", TIMEOUT, || {
-            listener.find_grant("station-1")
-        });
-    }
-    assert_refused(&presenter, "DELETE", "/api/lesson/kept", "kept nothing");
-    network
-        .bus
-        .cut(0, Link::Up, Duration::from_secs(duration_s as u64));
-    wait_for_repair_status(&presenter, "the outage is kept", |status| status.is_keeping);
-    wait_for_repair_status(&presenter, "the uplink returns", |status| {
-        !status.is_keeping
-    });
-    presenter.send_command("DELETE", "/api/floor", json!({}));
-    wait_for_equal_sound(&network, [0, 1], "station-0", duration_s);
+/// `indices` are those of `speaker` and of a station that must get all of its sound.
+fn deliver_uplink_outage(
+    network: &mut TestNetwork,
+    speaker: &TestStation,
+    indices: [usize; 2],
+    duration_s: usize,
+) {
+    assert_refused(speaker, "DELETE", "/api/lesson/kept", "kept nothing");
+    network.bus.cut(
+        indices[0] as _,
+        Link::Up,
+        Duration::from_secs(duration_s as u64),
+    );
+    wait_for_repair_status(speaker, "the outage is kept", |status| status.is_keeping);
+    wait_for_repair_status(speaker, "the uplink returns", |status| !status.is_keeping);
+    speaker.send_command("DELETE", "/api/floor", json!({}));
+    wait_for_equal_sound(
+        network,
+        indices,
+        &format!("station-{}", indices[0]),
+        duration_s,
+    );
 }
 
 /// Returns the seconds of sound that are left of a guest that was cut off for 10 s and missed a

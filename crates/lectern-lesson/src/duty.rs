@@ -103,7 +103,7 @@ impl Duties {
                 Duty::None | Duty::OwnTurn(_) if has_all && summary.is_final => Duty::Done,
                 Duty::None
                     if !has_all
-                        && turn.is_deliverable()
+                        && turn.logs[0].is_final
                         && GAP_REPORT_AGES_MS.contains(&(unix_ms - turn.end_unix_ms)) =>
                 {
                     Duty::OwnTurn(unix_ms)
@@ -264,10 +264,5 @@ impl TurnState {
         if self.duty != Duty::Lesson {
             self.duty = Duty::OwnTurn(unix_ms);
         }
-    }
-
-    /// Returns whether the turn has ended, and this station can send every byte of it.
-    fn is_deliverable(&self) -> bool {
-        self.is_complete() && self.logs.iter().all(|log| log.withheld.is_empty())
     }
 }

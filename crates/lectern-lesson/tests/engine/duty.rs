@@ -151,3 +151,16 @@ fn catalog_of_a_station_that_was_cut_off_does_not_shorten_the_duty() {
     network.stations[1].repair = LISTENER_REPAIR;
     assert_eq!(network.get_status_at(63).owed_s, Some(1222));
 }
+
+#[test]
+fn guest_that_withholds_an_outage_still_delivers_its_last_frames() {
+    let mut network = start_lecture(7, &[plan_turn(0..20)], 2);
+    (network.stations[0].repair, network.stations[1].repair) = (None, LISTENER_REPAIR);
+    network.uplink_outages_ms = vec![5000..10_000, 19_900..19_950];
+    network.unconfirmed_times_ms = 5000..10_000;
+    assert!(network.get_status_at(26).is_pending);
+    network.stations[0].repair = Some((RepairScope::OwnTurns, 4000));
+    assert!(!network.get_status_at(70).is_pending);
+    let withheld_count = network.lesson.get_entries(5000..10_000).len();
+    assert_eq!(network.count_missing_entries(1), withheld_count);
+}

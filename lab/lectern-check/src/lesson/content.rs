@@ -69,6 +69,12 @@ impl Content {
     /// Adds the frames that `source` would have had, at its mean rate, and the pages of that time.
     fn add_lost_time(&mut self, truth: &Truth, grant: &Grant, source: &Source) {
         let (holder, span) = (truth.get_holder(grant), find_lost_span(truth, grant));
+        // A recording speaker goes on capturing under the lost grant.
+        let last_frame_time = source
+            .frames
+            .last()
+            .map_or(span.start, |frame| frame.input_time);
+        let span = span.start.max(last_frame_time).min(span.end)..span.end;
         let times = holder.find_source_request_times(source.kind, &span);
         if source.kind == MediaKind::Screen {
             let turns = holder
@@ -141,7 +147,9 @@ impl Content {
 /// Returns the instants at which the holder of `grant` had `kind` on air, whatever its links did.
 fn find_on_air_times(truth: &Truth, grant: &Grant, kind: MediaKind) -> TimeSet {
     let holder = truth.get_holder(grant);
-    let end = grant.held.end.min(find_due_end(truth, holder));
+    let end = find_lost_span(truth, grant)
+        .end
+        .min(find_due_end(truth, holder));
     holder.find_source_request_times(kind, &(grant.held.start..end))
 }
 

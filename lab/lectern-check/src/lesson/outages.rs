@@ -93,7 +93,16 @@ pub fn list_outages(truth: &Truth, logs: &Logs, disk: &DiskHistory) -> Vec<Outag
         let outages = select_long_outages(&truth.get_link(speaker).uplink_outages.clip(&window));
         let grants =
             (truth.grants.iter()).filter(|grant| truth.get_holder(grant).id.station == speaker);
-        let lost_times = TimeSet::from_iter(grants.map(|grant| find_lost_span(truth, grant)));
+        // A recording speaker's log goes on without its grant.
+        let lost_times = TimeSet::from_iter(grants.map(|grant| {
+            let span = find_lost_span(truth, grant);
+            let logs_of_grant = logs.logs.iter().filter(|(id, _)| id.turn.grant == grant.id);
+            let times = logs_of_grant
+                .filter_map(|(_, log)| Some(logs.records[log.records.clone()].last()?.time));
+            times
+                .fold(span.start, |start, time| start.max(time + LEAD_TIME))
+                .min(span.end)..span.end
+        }));
         for span in outages.iter().filter(|span| !own_outages.overlaps(span)) {
             let speaker_logs = logs.logs.values().filter(|log| get_station(log) == speaker);
             let mut entry = measure_outage(logs, disk, (OutageCause::Uplink, &span), speaker_logs);

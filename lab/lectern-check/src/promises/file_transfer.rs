@@ -89,7 +89,7 @@ pub fn find_file_only_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let process = &truth.run.processes[index];
     let times = TimeSet::from_iter([
         find_pending_times(truth, index),
-        process.repair_times.clone(),
+        truth.find_repair_times(index),
     ]);
     &times.clip(&process.lifetime) - &process.find_floor_request_times()
 }

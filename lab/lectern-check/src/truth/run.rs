@@ -71,8 +71,8 @@ pub struct Process {
     /// When it began to shut down, which `commands` lists as a release.
     pub shutdown_time: Option<Micros>,
     pub pauses: TimeSet,
-    /// When it may hold a slot for the lesson's repair: as a repairer, or for a turn on its disk.
-    pub repair_times: TimeSet,
+    /// Whether it is a repairer, or records and may have an own turn on its disk.
+    pub may_repair: bool,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
     pub page_turns: Vec<PageTurn>,
@@ -162,7 +162,7 @@ impl Run {
                 run.apply_event(record.time - origin, record.event);
             }
         }
-        run.add_repair_times();
+        run.mark_repairing_processes();
         Ok(run)
     }
 
@@ -430,7 +430,7 @@ impl Process {
             disk: None,
             shutdown_time: None,
             pauses: TimeSet::default(),
-            repair_times: TimeSet::default(),
+            may_repair: false,
             commands: Vec::new(),
             screen_settings: Timeline::default(),
             page_turns: Vec::new(),
@@ -446,7 +446,7 @@ impl Process {
 
     /// Returns whether its user ever asked it to transmit, or it may send repair.
     pub fn is_sender(&self) -> bool {
-        self.find_first_use_time().is_some() || self.repair_times.iter().next().is_some()
+        self.find_first_use_time().is_some() || self.may_repair
     }
 
     /// Returns when its user first used the channel.
@@ -464,10 +464,10 @@ impl Process {
         entry.map(|entry| entry.submit_time)
     }
 
-    /// Returns whether its user has sent a file by `time`, or it could send repair by then.
+    /// Returns whether its user has sent a file by `time`, or it may send repair.
     pub fn has_sent_file_or_repair(&self, time: Micros) -> bool {
         let mut commands = self.commands.iter();
-        self.repair_times.iter().any(|span| span.start <= time)
+        self.may_repair
             || commands.any(|entry| {
                 matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time
             })
