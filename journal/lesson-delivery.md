@@ -37,3 +37,4 @@ back from an outage could move the end of the presenter's turn back by 40 s with
 A second one: we expected a speaker to keep its grant through an outage of its uplink. It does so only while it is alone on the channel. Beside any other holder
 it hears that its slot is free, and releases it after about 7 s. So a repairer made a 60 s outage cost 55 s for good, and the metrics hid that, because they counted only the time with a grant.
 Keeping the grant would have changed arbitration, and would still fail beside a successor. The turn now goes on in the log alone, under the lost grant.
+The guest's next grant then took the small share that a speaker has beside a repairer, although the repairer lacked the outage too: 60 s were playable after 38 s. With the full share until the repairer has the previous grant, that is 20 s.

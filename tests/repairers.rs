@@ -84,6 +84,7 @@ fn repairers_take_turns_and_give_way_to_files_questions_and_speakers() {
 fn turn_outlasts_the_grant_that_an_uplink_outage_costs() {
     let report = simulate_lesson("uplink-outage-beside-repairer");
     assert_eq!(list_tenures(&report, 0).len(), 2);
+    assert!(report.get_metric("lesson_playable_p95_ms").unwrap() <= 25_000.0);
     // A minute of the camera alone has over 3 MB.
     assert!(
         (report.lesson_outages.iter()).all(|outage| outage.missed_bytes > 3_000_000),

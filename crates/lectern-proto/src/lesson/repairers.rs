@@ -14,11 +14,22 @@ const PRESENCE_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) struct RepairerMonitor {
     /// The longest whole base log that a repairer has listed, and when it first did.
     copy: Option<(TurnId, u64, LocalTime)>,
+    /// The own grant of the last catalog, and the one before that.
+    own_grants: [Option<GrantId>; 2],
 }
 
 impl RepairerMonitor {
     /// A whole copy counts only if it has grown. In an outage of the uplink it is whole, but stale.
+    /// None counts while the repairer lacks part of the previous grant, which such an outage ends.
     pub fn handle_catalog(&mut self, now: LocalTime, own_grant: GrantId, catalog: &Catalog) {
+        if self.own_grants[0] != Some(own_grant) {
+            self.own_grants = [Some(own_grant), self.own_grants[0]];
+        }
+        if (catalog.turns.iter())
+            .any(|turn| Some(turn.id.grant) == self.own_grants[1] && !turn.is_complete)
+        {
+            return;
+        }
         let own_turns = catalog
             .turns
             .iter()
