@@ -182,6 +182,7 @@ define_known_issues! {
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
     known_issue_slot_stays_free_while_a_storm_and_a_pause_delay_three_reservers: "floor_progress-8200803" => 10.0..10.1,
     known_issue_hands_with_the_longest_names_are_late_in_the_smallest_slot: "state_sync-longest-names" => 16.0..22.0,
+    known_issue_lone_requester_backs_off_beyond_a_long_fade: "floor_progress-long-fade" => 37.3..37.4,
     known_issue_lone_requester_waits_again_after_three_fades_at_its_win: "floor_progress-4013354" => 10.3..10.4,
     known_issue_removed_question_shows_again_as_an_outage_ends: "poll_tally-4007441" => 343.7..343.8,
     known_issue_successor_lacks_a_reply_that_it_heard_just_before_a_crash: "poll_tally-4015525" => 141.0..141.1,
