@@ -1,5 +1,7 @@
 # Recording
 
+The writer now reads the lesson's logs, as [The lesson on a disk](lesson-storage.md) explains. The sections on late audio and on the end of a seminar describe what that replaced.
+
 ## Problem
 
 A recording must be playable after SIGKILL or a power cut, hold speakers whose tracks and picture

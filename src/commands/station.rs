@@ -132,7 +132,8 @@ fn open_console(
             .map_err(|error| options.locate_error(&["console_token_file"], error))?,
         frame_ancestor: options.console_frame_ancestor.clone(),
         classroom,
-        archive: (options.record.as_deref()).map(|path| Archive::new(path, PROGRAM_PATH.into())),
+        archive: (options.record.as_deref())
+            .map(|path| Archive::new(path, PROGRAM_PATH.into(), options.record_quota_mib)),
     };
     let console = start_console(handle, config).map_err(|error| {
         let key = match error {

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { launchBrowser, openConsole, waitForText } from "./support/browser.js";
+import { clickButton, launchBrowser, openConsole, waitForText } from "./support/browser.js";
 import { Network } from "./support/network.js";
 
 const WINDOW = { width: 1280, height: 720 };
@@ -35,11 +35,18 @@ describe("the lesson's status", () => {
     await waitForText(presenter.page, "#lesson-status", "no --record");
     assert.doesNotMatch(await presenter.page.textContent("#lesson-status"), /being recorded/);
     await sleep(4000);
-    const campus = await network.startStation("Mons", { record: join(network.directory, "Mons") });
+    const campus = await network.startStation("Mons", {
+      record: join(network.directory, "Mons"),
+      "record-quota-mib": 954,
+    });
     const page = await openConsole(browser, campus.url, WINDOW);
     await waitForText(page, "#lesson-status", "The recording lacks sound and slides, and nobody sends repair");
     await page.keyboard.press("Shift+A");
     await waitForText(page, "#seminars .losses", "s of sound");
+    await waitForText(page, "#recordings-summary", "Above 1.0 GB");
+    await clickButton(page, "Pin");
+    await page.getByRole("button", { name: "Pin", pressed: true }).waitFor();
+    assert.equal((await campus.sendRequest("GET", "recordings")).seminars[0].pinned, true);
     await Promise.all([presenter.station.stop("SIGTERM"), campus.stop("SIGTERM")]);
   });
 

@@ -21,6 +21,7 @@ mod multicast;
 mod network;
 mod operation;
 mod players;
+mod quota;
 mod recording;
 mod repairer;
 mod request_limits;

@@ -155,6 +155,7 @@ interface RecordedSeminar {
   title: string;
   speakers: string[];
   recording: boolean;
+  pinned: boolean;
   lost_ms: number;
   missing_sound_ms: number;
   missing_picture_bytes: number;
@@ -176,6 +177,7 @@ interface RecordedSeminar {
 
 // GET /api/recordings.
 interface RecordingList {
+  quota_mib: number | null;
   seminars: RecordedSeminar[];
   warnings: string[];
 }

@@ -8,10 +8,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{ExportError, Result};
+use crate::pins::Pins;
 use crate::worker::{Message, Worker, get_report_path};
 use crate::{Catalog, ExportReport, Listing, Seminar};
 
-const VIDEO_DIRECTORY_NAME: &str = "videos";
+pub(crate) const VIDEO_DIRECTORY_NAME: &str = "videos";
 
 /// What exists of the video of one seminar.
 #[derive(Debug)]
@@ -45,6 +46,9 @@ pub fn compute_revision(metadata: &fs::Metadata) -> u64 {
 
 /// One recording directory. Its methods wait for the disk. It has no thread unless it is exporting.
 pub struct Archive {
+    /// The station's limit on the directory, if it has one.
+    pub quota_mib: Option<u64>,
+    directory: PathBuf,
     catalog: Catalog,
     video_directory: PathBuf,
     program: PathBuf,
@@ -56,8 +60,10 @@ pub struct Archive {
 
 impl Archive {
     /// Does not read `directory`. `program` has the subcommand [`crate::WORKER_SUBCOMMAND`].
-    pub fn new(directory: &Path, program: PathBuf) -> Self {
+    pub fn new(directory: &Path, program: PathBuf, quota_mib: Option<u64>) -> Self {
         Self {
+            quota_mib,
+            directory: directory.into(),
             catalog: Catalog::new(directory),
             video_directory: directory.join(VIDEO_DIRECTORY_NAME),
             program,
@@ -80,6 +86,16 @@ impl Archive {
             self.remove_replaced_videos(seminar);
         }
         Ok(listing)
+    }
+
+    /// Returns whether the quota keeps `seminar`. It keeps every one while the pins cannot be read.
+    pub fn is_pinned(&self, seminar: &Seminar) -> bool {
+        Pins::load(&self.directory).map_or(true, |pins| pins.is_pinned(seminar))
+    }
+
+    /// Keeps `seminar` from the quota, or stops doing so.
+    pub fn set_pinned(&self, seminar: &Seminar, is_pinned: bool) -> Result<()> {
+        Pins::load(&self.directory)?.set_pinned(seminar, is_pinned)
     }
 
     /// An outdated video stays until one that lacks nothing replaces it.

@@ -28,8 +28,9 @@ mod worker;
 pub use directory::{is_invalid_path, probe_directory};
 pub use element::Block;
 pub use event::{Change, MIN_OUTAGE, RecordedEvent, RecordedId, Speaker};
+pub use logs::removal::{LogUsage, measure_logs};
 pub use logs::state::LogState;
-pub use logs::{LOG_DIRECTORY_NAME, StoredLog, TurnRanges, read_stored_logs};
+pub use logs::{LOG_DIRECTORY_NAME, RECENT_TURN_AGE, StoredLog, TurnRanges, read_stored_logs};
 pub use muxer::serialize_clip;
 pub use reader::{
     ClockOffset, FileContents, FileSummary, ShownTitle, StoredFrame, is_unfinished, read_contents,

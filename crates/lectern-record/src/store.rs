@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,20 @@ use crate::logs::state::LogState;
 use crate::status::SharedStatus;
 
 pub(crate) const DELETION_MESSAGE: &str = "its logs were deleted";
+
+/// Returns whether `error` of an access to the logs means that they were deleted or truncated.
+pub(crate) fn has_vanished(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::UnexpectedEof
+        || error.raw_os_error() == Some(rustix::io::Errno::NOENT.raw_os_error())
+}
+
+/// Returns the message for `error` of an access to the logs.
+pub(crate) fn describe_error(error: &io::Error) -> String {
+    match has_vanished(error) {
+        true => DELETION_MESSAGE.into(),
+        false => error.to_string(),
+    }
+}
 
 /// A state that waits for the recorder's thread.
 pub(crate) struct Commit {
@@ -41,6 +56,10 @@ pub(crate) struct Exchange {
     pub commits: BTreeMap<TurnId, Commit>,
     /// The error of an access to the logs, and whether they have to be opened again.
     pub failure: Option<(String, bool)>,
+    /// The turns whose logs the recorder's thread is asked to remove.
+    pub removal_requests: Vec<TurnId>,
+    /// The removed turns of which the writer has not heard. Their logs are deleted after it has.
+    pub removed_turns: Vec<TurnId>,
     pub is_closed: bool,
 }
 
@@ -50,6 +69,7 @@ pub struct LogStore {
     pub(crate) recording_directory: PathBuf,
     pub(crate) status: SharedStatus,
     exchange: Arc<(Mutex<Exchange>, Condvar)>,
+    is_paused: Arc<AtomicBool>,
 }
 
 impl LogStore {
@@ -58,6 +78,7 @@ impl LogStore {
             recording_directory: recording_directory.into(),
             status: SharedStatus::default(),
             exchange: Arc::default(),
+            is_paused: Arc::default(),
         }
     }
 
@@ -89,6 +110,26 @@ impl LogStore {
     /// Reports `message` as a fault, and lets [`Self::open_logs`] succeed again.
     pub fn reopen_logs(&self, message: &str) {
         self.update_exchange(|exchange| exchange.failure = Some((message.into(), true)));
+    }
+
+    /// Has the logs of `turn` deleted within seconds. Its Matroska files are the caller's to delete.
+    pub fn remove_turn(&self, turn: TurnId) {
+        self.update_exchange(|exchange| exchange.removal_requests.push(turn));
+    }
+
+    /// Makes the writes to the logs fail as on a full disk, or stops doing so. The caller reports the cause.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Ordering::Relaxed);
+    }
+
+    /// Returns the bytes that have been written since the start.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.status.get_snapshot(None).written_bytes
+    }
+
+    /// Reports `message` as a fault.
+    pub fn report_problem(&self, message: String) {
+        self.status.record_failure(0, message);
     }
 
     pub(crate) fn lock_exchange(&self) -> MutexGuard<'_, Exchange> {
@@ -142,6 +183,9 @@ impl LogFiles {
 
     /// Writes `bytes` at `offset`. They count as held only once a committed state names them.
     pub fn write_bytes(&mut self, log: LogId, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.store.is_paused.load(Ordering::Relaxed) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         split_range(log, offset..offset + bytes.len() as u64)
             .try_for_each(|(segment, _)| self.prepare_segment(segment))
             .and_then(|()| self.files.write_bytes(log, offset, bytes))
@@ -160,6 +204,16 @@ impl LogFiles {
         });
     }
 
+    /// Returns the turns that were removed since the last call. They must not be read or written any more.
+    pub fn take_removed_turns(&mut self) -> Vec<TurnId> {
+        let turns = std::mem::take(&mut self.store.lock_exchange().removed_turns);
+        if !turns.is_empty() {
+            self.close_files();
+            (self.existing_segments).retain(|segment| !turns.contains(&segment.log.turn));
+        }
+        turns
+    }
+
     /// Lets the disk be unmounted. The next access opens its file again.
     pub fn close_files(&mut self) {
         self.files.close_files();
@@ -167,15 +221,11 @@ impl LogFiles {
 
     /// Reports an error of the disk that has the logs.
     pub fn report_error(&self, error: &io::Error) {
-        let has_vanished = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof);
         self.store.update_exchange(|exchange| {
             if exchange.generation == self.generation {
                 let (_, had_vanished) = exchange.failure.take().unwrap_or_default();
-                let message = match has_vanished {
-                    true => DELETION_MESSAGE.into(),
-                    false => error.to_string(),
-                };
-                exchange.failure = Some((message, has_vanished || had_vanished));
+                exchange.failure =
+                    Some((describe_error(error), has_vanished(error) || had_vanished));
             }
         });
     }

@@ -90,12 +90,14 @@ impl TurnFiles {
 
     /// Returns whether this object has nothing to do unless more bytes arrive.
     pub(crate) fn can_be_dropped(&self, now: Instant) -> bool {
-        let is_finished = (self.current.as_ref())
-            .is_none_or(|current| self.is_closed && current.are_logs_whole(&self.held));
-        self.is_up_to_date() && is_finished
-            || now > self.change_time + RETENTION_TIME && {
-                self.is_up_to_date() || self.current.is_none() && self.successor.is_none()
+        let is_expired = now > self.change_time + RETENTION_TIME;
+        match &self.current {
+            Some(current) => {
+                self.is_up_to_date() && (is_expired || current.are_logs_whole(&self.held))
             }
+            // A turn without a status never gets a file, and the next start tries a failed one again.
+            None => self.is_up_to_date() || is_expired && self.successor.is_none(),
+        }
     }
 
     pub(crate) fn set_held(

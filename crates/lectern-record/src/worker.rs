@@ -1,29 +1,28 @@
 //! The thread that makes the logs durable and writes the Matroska files.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use lectern_types::TurnId;
 
 use crate::directory::probe_directory;
+use crate::logs::removal::{delete_logs, load_removed_turns, write_marker};
 use crate::logs::segments::SegmentFiles;
 use crate::logs::state::{LogState, StoredState, read_state, read_write_time, write_state};
-use crate::logs::{LogDirectory, count_bytes};
-use crate::store::{Commit, DELETION_MESSAGE, Exchange, LogStore};
+use crate::logs::{LogDirectory, count_bytes, is_recent};
+use crate::store::{Commit, DELETION_MESSAGE, Exchange, LogStore, describe_error};
 use crate::turn_files::TurnFiles;
 
 /// The longest time between two checks of the timers and of the directory.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay from a failure to the next probe, which keeps a fault reported while nobody speaks.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// A turn whose logs changed more recently may still be repaired, and may repair other stations.
-const RECENT_TURN_AGE: Duration = Duration::from_secs(24 * 3600);
-/// After this time without a turn, the logs are opened again, which forgets the old ones.
-const REOPENING_INTERVAL: Duration = Duration::from_secs(3600);
+/// The time between two searches for old logs whose files were deleted.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 /// The time at the exit for which files are brought up to date. The next start does the rest.
 const MAX_EXIT_DURATION: Duration = Duration::from_secs(10);
 
@@ -45,7 +44,11 @@ pub(crate) struct Worker {
     turns: BTreeMap<TurnId, ActiveTurn>,
     /// Present while the latest disk operation has failed.
     probe_time: Option<Instant>,
-    activity_time: Instant,
+    sweep_time: Instant,
+    /// The turns whose commits are ignored.
+    removed_turns: BTreeSet<TurnId>,
+    /// Those of them whose logs still exist.
+    pending_deletions: Vec<TurnId>,
 }
 
 impl Worker {
@@ -59,7 +62,9 @@ impl Worker {
             device: None,
             turns: BTreeMap::new(),
             probe_time: None,
-            activity_time: Instant::now(),
+            sweep_time: Instant::now(),
+            removed_turns: BTreeSet::new(),
+            pending_deletions: Vec::new(),
         };
         worker.close_logs();
         worker
@@ -100,6 +105,11 @@ impl Worker {
 
             self.check_logs(failure, is_requested);
             let commit_error = self.store_commits(commits);
+            if self.device.is_some()
+                && let Err(error) = self.remove_turns()
+            {
+                self.report_failure(&error);
+            }
             if is_closed {
                 let deadline = Instant::now() + MAX_EXIT_DURATION;
                 while self.update_files(true) && Instant::now() < deadline {}
@@ -120,17 +130,14 @@ impl Worker {
         let has_vanished = failure
             .as_ref()
             .is_some_and(|(_, has_vanished)| *has_vanished);
-        let is_expired = self.device.is_some()
-            && self.turns.is_empty()
-            && self.activity_time + REOPENING_INTERVAL <= now;
         if self.device.is_some()
-            && (has_vanished || is_expired || metadata.ok().map(|data| data.dev()) != self.device)
+            && (has_vanished || metadata.ok().map(|data| data.dev()) != self.device)
         {
             self.close_logs();
         }
         let is_due =
             (self.probe_time).map_or(is_requested && self.device.is_none(), |time| time <= now);
-        if is_due || is_expired {
+        if is_due {
             _ = self.check_directory();
         }
         match failure {
@@ -144,6 +151,7 @@ impl Worker {
     fn open_logs(&mut self) -> io::Result<()> {
         fs::create_dir_all(&self.directory.path)?;
         File::open(&self.store.recording_directory)?.sync_all()?;
+        self.removed_turns = load_removed_turns(&self.directory)?;
         let mut stored_turns = Vec::new();
         for turn in self.directory.list_turns()? {
             self.store.status.record_operation_start(None);
@@ -153,8 +161,11 @@ impl Worker {
             }
         }
         self.device = Some(self.directory.path.metadata()?.dev());
-        self.activity_time = Instant::now();
-        (self.store).update_exchange(|exchange| exchange.stored_turns = Some(stored_turns));
+        self.sweep_time = Instant::now();
+        self.store.update_exchange(|exchange| {
+            exchange.stored_turns = Some(stored_turns);
+            exchange.removed_turns = self.removed_turns.iter().copied().collect();
+        });
         Ok(())
     }
 
@@ -167,15 +178,51 @@ impl Worker {
             // Its Matroska files stay, and no later ones replace them.
             return fs::remove_dir_all(turn_path).map(|()| None);
         };
-        let is_recent = read_write_time(&self.directory, turn)
-            .is_none_or(|time| time + RECENT_TURN_AGE > SystemTime::now());
         let active = self.load_turn(turn, stored.sequence, stored.state.clone())?;
         if !active.files.is_up_to_date() {
             self.turns.insert(turn, active);
-        } else if !is_recent && active.files.were_files_removed() {
-            fs::remove_dir_all(turn_path)?;
         }
-        Ok(is_recent.then_some(stored.state))
+        Ok(self.is_turn_recent(turn).then_some(stored.state))
+    }
+
+    fn is_turn_recent(&self, turn: TurnId) -> bool {
+        read_write_time(&self.directory, turn).is_none_or(is_recent)
+    }
+
+    /// Removes the requested turns, and between two seminars the old ones whose files were deleted.
+    fn remove_turns(&mut self) -> io::Result<()> {
+        let mut exchange = self.store.lock_exchange();
+        let mut turns = std::mem::take(&mut exchange.removal_requests);
+        let is_writer_informed = exchange.removed_turns.is_empty() || exchange.is_closed;
+        drop(exchange);
+        if self.turns.is_empty() && self.sweep_time <= Instant::now() {
+            self.sweep_time = Instant::now() + SWEEP_INTERVAL;
+            let old_turns = self.directory.list_turns()?.into_iter();
+            turns.extend(old_turns.filter(|&turn| self.is_abandoned(turn).unwrap_or(false)));
+        }
+        while let Some(turn) = self.pending_deletions.pop_if(|_| is_writer_informed) {
+            self.store.status.record_operation_start(None);
+            delete_logs(&self.directory, turn)?;
+        }
+        for turn in turns {
+            if self.removed_turns.insert(turn) {
+                write_marker(&self.directory, turn);
+                self.turns.remove(&turn);
+                self.pending_deletions.push(turn);
+                self.store.lock_exchange().removed_turns.push(turn);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `turn` repairs nobody any more, and the user has deleted or moved its files.
+    fn is_abandoned(&self, turn: TurnId) -> io::Result<bool> {
+        self.store.status.record_operation_start(None);
+        if self.is_turn_recent(turn) {
+            return Ok(false);
+        }
+        let stored = read_state(&self.directory, turn)?.unwrap_or_default();
+        Ok((self.load_turn(turn, stored.sequence, stored.state)?.files).were_files_removed())
     }
 
     fn load_turn(&self, turn: TurnId, sequence: u64, state: LogState) -> io::Result<ActiveTurn> {
@@ -195,6 +242,7 @@ impl Worker {
 
     fn close_logs(&mut self) {
         self.device = None;
+        self.pending_deletions.clear();
         self.store.update_exchange(|exchange| {
             exchange.generation += 1;
             (exchange.stored_turns, exchange.failure) = (None, None);
@@ -215,12 +263,14 @@ impl Worker {
             .into_iter()
             .filter(|(_, commit)| commit.generation == generation)
         {
-            self.activity_time = Instant::now();
+            if self.removed_turns.contains(&turn) {
+                continue;
+            }
             self.store.status.record_operation_start(start_time);
             if let Err(error) = self.synchronize_segments(turn, &commit) {
                 // The kernel may have discarded the bytes, so only the stored states are true.
                 self.close_logs();
-                self.report_failure(&error);
+                self.report_failure(&describe_error(&error));
                 last_error = Some(error.to_string());
                 break;
             }
@@ -300,7 +350,7 @@ impl Worker {
         }
         self.store.status.record_operation_end();
         for (turn, error, is_final) in failures {
-            self.report_failure(&error);
+            self.report_failure(&describe_error(&error));
             if is_final {
                 self.turns.remove(&turn);
             }

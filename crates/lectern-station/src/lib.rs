@@ -43,7 +43,8 @@ pub use audio_loss::AudioLoss;
 pub use capture::CaptureInput;
 pub use clock::{Clock, Micros};
 pub use config::{
-    InputSpec, OptionSources, OutputCodec, StationOptions, generate_key_file, read_config_file,
+    InputSpec, OptionSources, OutputCodec, RecordedContent, StationOptions, generate_key_file,
+    read_config_file,
 };
 pub use daemon::Daemon;
 pub use deck::{DeckUpload, DeckView};

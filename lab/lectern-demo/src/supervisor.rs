@@ -25,6 +25,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const FULL_VIDEO_CORE_COUNT: usize = 6;
 const REDUCED_VIDEO_OPTIONS: [&str; 2] =
     ["--generated-video-size=640x360", "--generated-video-fps=15"];
+/// No quota deletes the running seminar, and the cameras of a forgotten demo would fill a disk in hours.
+const RECORDING_OPTIONS: [&str; 2] = ["--record-content=slides", "--record-quota-mib=512"];
 
 /// What the supervisors share.
 pub struct Network {
@@ -173,6 +175,8 @@ impl<'a> Supervisor<'a> {
         command
             .arg("--files-directory")
             .arg(directory.join("files"));
+        command.arg("--record").arg(directory.join("recordings"));
+        command.args(RECORDING_OPTIONS);
         command
             .arg("--state-directory")
             .arg(directory.join("state"));

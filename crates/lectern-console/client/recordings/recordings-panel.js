@@ -35,6 +35,12 @@ function describeVideo({ recording, video }) {
   }[video.state];
 }
 
+/** @param {RecordingList} listing */
+function describeQuota({ quota_mib }) {
+  if (quota_mib === null) return "";
+  return `Above ${formatSize(quota_mib * 2 ** 20)}, the oldest seminar that is not pinned is deleted.`;
+}
+
 export class RecordingsPanel {
   #session;
   #sender;
@@ -44,6 +50,7 @@ export class RecordingsPanel {
   #seminars = [];
   /** @type {string[]} */
   #warnings = [];
+  #hasQuota = false;
   #summary = "Reading the recordings…";
   /** Infinite while a request is pending, which the first one may be for minutes. */
   #nextPollTime = 0;
@@ -80,16 +87,23 @@ export class RecordingsPanel {
     row.classList.toggle("failed", video.state === "failed");
     const [isExporting, isReady] = [video.state === "exporting", video.state === "ready"];
     const isComplete = isReady && !video.warnings?.length;
-    const runCommand = (/** @type {string} */ method) => async () => {
-      await sendLongCommand(method, `recordings/${id}/export`);
-      if (this.#nextPollTime !== Infinity) this.#nextPollTime = 0;
-    };
+    const runCommand =
+      (/** @type {string} */ method, action = "export") =>
+      async () => {
+        await sendLongCommand(method, `recordings/${id}/${action}`);
+        if (this.#nextPollTime !== Infinity) this.#nextPollTime = 0;
+      };
     const properties = {
       progress: { hidden: !isExporting, value: video.progress ?? 0 },
       ".export": { hidden: isExporting || isComplete || recording, onclick: runCommand("POST") },
       ".cancel": { hidden: !isExporting, onclick: runCommand("DELETE") },
       ".play": { hidden: !isReady, onclick: () => this.#player.open(id, getTitle(seminar)) },
       ".download": { hidden: !isReady, href: video.url ?? "" },
+      ".pin": {
+        hidden: !this.#hasQuota,
+        ariaPressed: String(seminar.pinned),
+        onclick: runCommand(seminar.pinned ? "DELETE" : "PUT", "pin"),
+      },
       ".send": {
         hidden: !isReady || !this.#session.state.own.can_transmit,
         onclick: () => this.#sender.sendVideo(seminar),
@@ -104,7 +118,8 @@ export class RecordingsPanel {
       const listing = /** @type {RecordingList} */ (await sendLongCommand("GET", "recordings"));
       this.#announceResult(listing.seminars);
       [this.#seminars, this.#warnings] = [listing.seminars, listing.warnings];
-      this.#summary = listing.seminars.length > 0 ? "" : "No seminar has been recorded yet.";
+      this.#hasQuota = listing.quota_mib !== null;
+      this.#summary = listing.seminars.length > 0 ? describeQuota(listing) : "No seminar has been recorded yet.";
     } catch (error) {
       if (error instanceof RefusalError) [this.#seminars, this.#warnings] = [[], []];
       this.#summary = error instanceof RefusalError ? `${error.reason}.` : "The station is not responding.";

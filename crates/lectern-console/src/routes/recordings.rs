@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState, compute_revision};
 use lectern_station::{OutgoingFile, StationError, build_file_name};
 use serde::Deserialize;
@@ -32,6 +32,10 @@ pub(super) fn list_routes() -> Routes {
         (
             "/api/recordings/{id}/export",
             post(start_export).delete(cancel_export),
+        ),
+        (
+            "/api/recordings/{id}/pin",
+            put(pin_seminar).delete(unpin_seminar),
         ),
         ("/api/recordings/{id}/video", get(download_video)),
         ("/api/recordings/{id}/send", post(send_video)),
@@ -87,10 +91,10 @@ async fn access_seminar<T: Send + 'static>(
 async fn list_seminars(State(context): State<Context>) -> CommandResult {
     access_archive(&context, |archive, listing| {
         let seminars = (listing.seminars.iter().rev())
-            .map(|seminar| describe_seminar(seminar, &archive.get_video_state(seminar)));
+            .map(|seminar| describe_seminar(archive, seminar, &archive.get_video_state(seminar)));
         let seminars = Value::from_iter(seminars);
         Ok(Json(
-            json!({"seminars": seminars, "warnings": listing.warnings}),
+            json!({"seminars": seminars, "warnings": listing.warnings, "quota_mib": archive.quota_mib}),
         ))
     })
     .await
@@ -99,7 +103,7 @@ async fn list_seminars(State(context): State<Context>) -> CommandResult {
 async fn get_seminar(State(context): State<Context>, Path(id): Path<String>) -> CommandResult {
     access_seminar(&context, id, |archive, seminar| {
         let video = archive.get_video_state(seminar);
-        let mut body = describe_seminar(seminar, &video);
+        let mut body = describe_seminar(archive, seminar, &video);
         body["outages"] = describe_outages(seminar);
         if let VideoState::Ready { report, .. } = video {
             body["video"]["chapters"] = json!(report.chapters);
@@ -109,7 +113,7 @@ async fn get_seminar(State(context): State<Context>, Path(id): Path<String>) -> 
     .await
 }
 
-fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
+fn describe_seminar(archive: &Archive, seminar: &Seminar, video: &VideoState) -> Value {
     let start_time = seminar.start_time.duration_since(UNIX_EPOCH);
     json!({
         "id": seminar.get_id(),
@@ -119,6 +123,7 @@ fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
         "speakers": seminar.list_speakers(),
         "size_bytes": seminar.count_bytes(),
         "recording": seminar.is_growing(),
+        "pinned": archive.is_pinned(seminar),
         "lost_ms": seminar.compute_lost_ms(),
         "missing_sound_ms": seminar.compute_missing_sound_ms(),
         "missing_picture_bytes": seminar.compute_missing_picture_bytes(),
@@ -173,6 +178,30 @@ async fn cancel_export(
     // The seminar's files may have been deleted since its export started.
     access_archive(&context, move |archive, _| {
         archive.cancel_export(&id);
+        Ok(Json(json!({})))
+    })
+    .await
+}
+
+async fn pin_seminar(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    set_pinned(&context, id, true).await
+}
+
+async fn unpin_seminar(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    set_pinned(&context, id, false).await
+}
+
+async fn set_pinned(context: &Context, id: String, is_pinned: bool) -> CommandResult {
+    access_seminar(context, id, move |archive, seminar| {
+        archive.set_pinned(seminar, is_pinned)?;
         Ok(Json(json!({})))
     })
     .await

@@ -7,6 +7,7 @@ mod logs;
 
 mod damage;
 mod directory;
+mod quota;
 mod seminar_end;
 mod support;
 mod video;

@@ -4,12 +4,14 @@
 //! which ranges are durable in them. Nothing needs sparse files, links, or files of 4 GiB.
 
 pub(crate) mod cursor;
+pub(crate) mod removal;
 pub(crate) mod segments;
 pub(crate) mod state;
 
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use lectern_types::{GrantId, Layer, LogId, Slot, TurnId};
 use rangemap::RangeSet;
@@ -18,6 +20,9 @@ use self::segments::SegmentFiles;
 
 /// The subdirectory of a recording directory that has the logs.
 pub const LOG_DIRECTORY_NAME: &str = ".lesson";
+
+/// A turn whose logs changed more recently may still be repaired, and may repair other stations.
+pub const RECENT_TURN_AGE: Duration = Duration::from_secs(24 * 3600);
 
 /// Byte ranges of a turn's logs, indexed by [`Layer`].
 pub type TurnRanges = [RangeSet<u64>; Layer::ALL.len()];
@@ -41,7 +46,11 @@ impl LogDirectory {
 
     pub(crate) fn list_turns(&self) -> io::Result<Vec<TurnId>> {
         let mut turns = Vec::new();
-        for entry in self.path.read_dir()? {
+        let entries = match self.path.read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(turns),
+            result => result?,
+        };
+        for entry in entries {
             turns.extend(entry?.file_name().to_str().and_then(parse_turn_id));
         }
         Ok(turns)
@@ -71,23 +80,25 @@ impl StoredLog {
 pub fn read_stored_logs(recording_directory: &Path) -> io::Result<Vec<StoredLog>> {
     let directory = LogDirectory::new(recording_directory);
     let mut logs = Vec::new();
-    if directory.path.try_exists()? {
-        for turn in directory.list_turns()? {
-            let stored = state::read_state(&directory, turn)?;
-            let Some(stored) = stored.filter(|stored| stored.has_segments(&directory, turn)) else {
-                continue;
-            };
-            let layers = Layer::ALL.into_iter().zip(stored.state.held);
-            logs.extend(layers.map(|(layer, ranges)| StoredLog {
-                log: turn.get_log(layer),
-                ranges: ranges.into_iter().collect(),
-                directory: directory.clone(),
-            }));
-        }
+    for turn in directory.list_turns()? {
+        let stored = state::read_state(&directory, turn)?;
+        let Some(stored) = stored.filter(|stored| stored.has_segments(&directory, turn)) else {
+            continue;
+        };
+        let layers = Layer::ALL.into_iter().zip(stored.state.held);
+        logs.extend(layers.map(|(layer, ranges)| StoredLog {
+            log: turn.get_log(layer),
+            ranges: ranges.into_iter().collect(),
+            directory: directory.clone(),
+        }));
     }
     logs.retain(|stored| !stored.ranges.is_empty());
     logs.sort_by_key(|stored| stored.log);
     Ok(logs)
+}
+
+pub(crate) fn is_recent(write_time: SystemTime) -> bool {
+    write_time + RECENT_TURN_AGE > SystemTime::now()
 }
 
 pub(crate) fn count_bytes(ranges: &TurnRanges) -> u64 {

@@ -86,10 +86,11 @@ impl Merger {
         self.cursors[layer as usize].skip_to_end(&held[layer as usize], final_length)
     }
 
-    /// Returns whether every skipped range is held by now.
+    /// Returns whether every skipped range is held by now, except in a log of which nothing is stored.
     pub(crate) fn are_gaps_filled(&self, held: &TurnRanges) -> bool {
         (self.cursors.iter().zip(held)).all(|(cursor, held)| {
-            (cursor.skipped_ranges.iter()).all(|range| contains_range(held, range))
+            held.is_empty()
+                || (cursor.skipped_ranges.iter()).all(|range| contains_range(held, range))
         })
     }
 

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lectern_record::{Change, FileSummary, read_contents, read_summary};
+use lectern_record::{Change, FileSummary, LogState, read_contents, read_summary};
 use lectern_types::{Layer, LocalTime, MediaKind, OutputFrame};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -280,4 +280,32 @@ fn file_of_another_campus_with_the_same_name_is_not_replaced() {
         std::fs::read(other_path).unwrap()
     );
     assert_eq!(list_files(directory.path()).len(), 2);
+}
+
+#[test]
+fn what_the_speaker_discards_leaves_its_own_file() {
+    let ((_, logs), directory) = (build_lecture(), tempfile::tempdir().unwrap());
+    let mut store = TestStore::open(directory.path());
+    store.store_records(&logs, |record| is_between(record, 0, 15));
+    wait_for_file(directory.path());
+    let mut state = LogState {
+        discard_count: 1,
+        ..LogState::default()
+    };
+    for record in logs
+        .records
+        .iter()
+        .filter(|record| !is_between(record, 5, 8))
+    {
+        let log = logs.turn.get_log(record.layer);
+        (store.files.write_bytes(log, record.offset, &record.bytes)).unwrap();
+        state.held[record.layer as usize]
+            .insert(record.offset..record.offset + record.bytes.len() as u64);
+    }
+    store.files.commit_turn(logs.turn, state);
+    drop(store);
+    assert_eq!(
+        read_only_summary(directory.path()).outages_ms,
+        [4990..8000; 1]
+    );
 }

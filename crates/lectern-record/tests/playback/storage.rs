@@ -171,11 +171,39 @@ fn logs_go_a_day_after_their_files_were_deleted_and_no_file_returns() {
             file.set_modified(SystemTime::now() - Duration::from_secs(3600 * age_h))
                 .unwrap();
         }
-        drop(TestStore::open(directory.path()));
+        // The second start finishes a removal that the first one began.
+        for _ in 0..2 {
+            drop(TestStore::open(directory.path()));
+        }
         (turn_path.exists(), list_files(directory.path()).len())
     };
     assert_eq!(set_age(9000), (true, 1));
     fs::remove_file(&list_files(directory.path())[0]).unwrap();
     assert_eq!(set_age(23), (true, 0));
     assert_eq!(set_age(25), (false, 0));
+}
+
+#[test]
+fn removed_turn_is_deleted_once_its_writer_knows_and_stays_removed_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let logs = store_talk(directory.path());
+    let (turn_path, mut store) = (
+        get_turn_path(directory.path(), &logs),
+        TestStore::open(directory.path()),
+    );
+    store.recorder.get_store().remove_turn(logs.turn);
+    wait_until(|| {
+        lectern_record::measure_logs(directory.path())
+            .unwrap()
+            .is_empty()
+    });
+    std::thread::sleep(Duration::from_millis(1200));
+    assert!(turn_path.exists());
+    assert_eq!(store.files.take_removed_turns(), [logs.turn]);
+    wait_until(|| !turn_path.exists());
+    drop(store);
+    assert_eq!(
+        TestStore::open(directory.path()).files.take_removed_turns(),
+        [logs.turn]
+    );
 }

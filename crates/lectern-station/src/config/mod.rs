@@ -3,6 +3,7 @@
 mod file;
 mod keys;
 mod output_codec;
+mod recorded_content;
 mod values;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ pub use file::{OptionSources, read_config_file};
 pub use keys::generate_key_file;
 pub(crate) use keys::read_key_file;
 pub use output_codec::OutputCodec;
+pub use recorded_content::RecordedContent;
 pub use values::InputSpec;
 pub(crate) use values::require_option;
 use values::{
@@ -113,6 +115,17 @@ pub struct StationOptions {
     /// Directory in which to record the seminar
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,
+    /// Size above which the oldest recorded seminar is deleted, unless it is pinned [default: none is deleted]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1 << 30), help_heading = "Media")]
+    pub record_quota_mib: Option<u64>,
+    /// What to record: `all`, or `slides` for only sound and still slides [default: all]
+    #[arg(
+        long,
+        value_name = "CONTENT",
+        hide_possible_values = true,
+        help_heading = "Media"
+    )]
+    pub record_content: Option<RecordedContent>,
     /// Send repair in a free slot, and replay the last 24 hours; requires --record and --uplink
     #[arg(long, value_name = "BOOLEAN", num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = "Media")]
     pub repair: Option<bool>,

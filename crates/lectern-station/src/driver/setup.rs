@@ -72,7 +72,7 @@ pub(crate) fn build_driver(
             transcoders.requests.waker.clone(),
             extensions.event_sink.is_some(),
         );
-        LessonService::start(directory, clock, waker, is_traced, is_repairer)
+        LessonService::start(directory, clock, waker, is_traced, options)
             .map_err(|error| options.locate_error(&["record"], error))
     });
     let mut station = Station::new(config, now, draw_random_bytes()?);

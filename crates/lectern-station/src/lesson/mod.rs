@@ -7,16 +7,18 @@
 mod commands;
 mod exchange;
 mod progress;
+mod quota;
 mod storage;
 mod worker;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use lectern_export::Quota;
 use lectern_proto::Station;
 use lectern_record::{Recorder, RecordingStatus};
 use lectern_types::{ChunkOrigin, LessonInput, LocalTime};
@@ -24,8 +26,9 @@ use nix::sys::eventfd::EventFd;
 
 use self::exchange::SharedExchange;
 pub use self::progress::{LessonProgress, MissingBytes};
-use crate::EventSink;
+use self::quota::start_quota_thread;
 use crate::clock::{Clock, read_host_clock};
+use crate::{EventSink, StationOptions};
 
 /// The time at the exit for which the lesson thread may write its queue.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,18 +39,24 @@ pub(crate) struct LessonService {
     exchange: SharedExchange,
     /// Is disconnected when the thread ends.
     exit_receiver: Receiver<()>,
+    _quota_thread: Option<SyncSender<()>>,
 }
 
 impl LessonService {
-    /// Starts both threads. `waker` makes the driver call [`Self::exchange_data`].
+    /// Starts the threads. `waker` makes the driver call [`Self::exchange_data`].
     pub fn start(
         directory: &Path,
         clock: Clock,
         waker: Arc<EventFd>,
         is_traced: bool,
-        is_repairer: bool,
+        options: &StationOptions,
     ) -> Result<Self> {
-        let recorder = Recorder::start(directory)?;
+        let (recorder, is_repairer) = (Recorder::start(directory)?, options.repair == Some(true));
+        let quota_thread = options.record_quota_mib.map(|quota_mib| {
+            let quota = Quota::new(directory, quota_mib << 20, is_repairer);
+            start_quota_thread(quota, directory.into(), recorder.get_store().clone())
+                .context("cannot start the quota thread")
+        });
         let exchange = SharedExchange::default();
         let context = worker::Context {
             store: recorder.get_store().clone(),
@@ -56,6 +65,7 @@ impl LessonService {
             waker,
             is_traced,
             is_repairer,
+            last_layer: options.record_content.unwrap_or_default().get_last_layer(),
         };
         let (exit_sender, exit_receiver) = sync_channel(0);
         let run_thread = move || {
@@ -68,6 +78,7 @@ impl LessonService {
             recorder,
             exchange,
             exit_receiver,
+            _quota_thread: quota_thread.transpose()?,
         })
     }
 

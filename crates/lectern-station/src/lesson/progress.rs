@@ -36,14 +36,17 @@ pub struct LessonProgress {
 pub(super) struct ProgressMeter {
     /// The last result of the previous engine, whose counters continue.
     initial: LessonProgress,
+    /// Later layers are not stored, and so not missing.
+    last_layer: Layer,
     /// The engine's repaired bytes when nothing was missing last.
     settled_repaired_bytes: u64,
 }
 
 impl ProgressMeter {
-    pub fn new(initial: LessonProgress) -> Self {
+    pub fn new(initial: LessonProgress, last_layer: Layer) -> Self {
         Self {
             initial,
+            last_layer,
             settled_repaired_bytes: 0,
         }
     }
@@ -65,7 +68,9 @@ impl ProgressMeter {
                 .iter()
                 .filter(is_current)
                 .map(|turn| turn.get_log(layer));
-            logs.map(|log| log.get_missing_bytes()).sum::<u64>()
+            (logs.filter(|_| layer <= self.last_layer))
+                .map(|log| log.get_missing_bytes())
+                .sum::<u64>()
         });
         let missing_bytes = base + screen + camera;
         if missing_bytes == 0 {
@@ -115,7 +120,7 @@ mod tests {
     #[test]
     fn progress_counts_solved_bytes_and_waiting_equations_of_the_newest_seminar() {
         let unit = SYMBOL_BYTES as u64;
-        let mut meter = ProgressMeter::new(LessonProgress::default());
+        let mut meter = ProgressMeter::new(LessonProgress::default(), Layer::Camera);
         let mut measure_step = |missing_count: u64, repaired_count: u64, pending_equation_count| {
             let turns = [
                 build_turn(1, 7, 5000),

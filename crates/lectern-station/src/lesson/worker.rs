@@ -37,6 +37,8 @@ pub(super) struct Context {
     pub waker: Arc<EventFd>,
     pub is_traced: bool,
     pub is_repairer: bool,
+    /// The last layer that the station stores.
+    pub last_layer: Layer,
 }
 
 impl Context {
@@ -80,6 +82,7 @@ impl<'a> Worker<'a> {
         let uptime_ms = context.clock.read_time().as_micros() / MILLISECOND;
         let settings = EngineSettings {
             is_repairer: context.is_repairer,
+            last_layer: context.last_layer,
             ..EngineSettings::new(seed, unix_ms - uptime_ms)
         };
         let mut engine = LessonEngine::new(DiskStorage::new(files), settings);
@@ -100,7 +103,7 @@ impl<'a> Worker<'a> {
         Self {
             context,
             engine,
-            meter: ProgressMeter::new(progress),
+            meter: ProgressMeter::new(progress, context.last_layer),
             commit_time: Instant::now(),
             command_count: 0,
         }
@@ -110,6 +113,9 @@ impl<'a> Worker<'a> {
     fn run_while_valid(mut self) {
         let (exchange, mut work_time) = (&self.context.exchange, Instant::now());
         while self.engine.get_storage().logs.is_valid() {
+            for turn in self.engine.get_storage_mut().logs.take_removed_turns() {
+                self.engine.remove_turn(turn);
+            }
             let has_handled_inputs = self.handle_inputs();
             let is_sending = self.send_repair();
             let is_decoding = self.decode_equations();
