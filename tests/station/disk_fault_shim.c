@@ -1,10 +1,12 @@
 /* Disk faults of one process, controlled by files in its working directory.
  * While `stalled` exists, mkdir and fdatasync block. While `errno` exists, mkdir and positioned
- * writes fail with the error number in that file. */
+ * writes fail with the error number in that file. While `sync-error` exists, fdatasync of a
+ * log fails. */
 
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -16,6 +18,12 @@ static void wait_while_stalled(void) {
 
 int fdatasync(int descriptor) {
     wait_while_stalled();
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (access("sync-error", F_OK) == 0 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".log")) {
+        errno = EIO;
+        return -1;
+    }
     return syscall(SYS_fdatasync, descriptor);
 }
 

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use lectern_export::{Catalog, Seminar};
-use lectern_record::{is_skip_frame, read_contents};
+use lectern_record::{is_skip_frame, read_contents, read_stored_logs};
 use lectern_station::{MissingBytes, ProblemKind, StationStatus};
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::MediaKind;
@@ -22,15 +22,15 @@ const LISTENER_OPTIONS: &str = "--record recordings";
 const PAGE_COUNT: usize = 3;
 
 /// Station 0 presents a deck with sound and a camera, and records to `own`.
-struct Lecture {
-    network: TestNetwork,
+pub struct Lecture {
+    pub network: TestNetwork,
     presenter: TestStation,
     _camera: RtpSource,
 }
 
 impl Lecture {
     /// The presenter is not on air yet.
-    fn prepare(profile: Profile) -> Self {
+    pub fn prepare(profile: Profile) -> Self {
         let mut network = TestNetwork::start(profile, 1);
         let clip = encode_clip(&network, "testsrc2=s=320x240:r=30:d=1", "-g 30 -bf 0");
         fs::create_dir(network.get_path("deck")).unwrap();
@@ -64,7 +64,7 @@ impl Lecture {
     }
 
     /// Waits for the repair, ends the lecture, and compares the files and the video of `listener` with the presenter's.
-    fn assert_repaired(mut self, mut listener: TestStation) {
+    fn assert_repaired(&mut self, mut listener: TestStation) {
         wait_until("the running turn's file is whole", TIMEOUT * 2, || {
             let lesson = get_status(&listener).recording?.lesson;
             let is_repaired =
@@ -74,23 +74,22 @@ impl Lecture {
         assert!(get_status(&listener).is_lesson_repaired);
         assert!(read_metric(&listener, "lesson_repaired_bytes_total") > 0.0);
         (self.presenter).send_command("DELETE", "/api/floor", json!({}));
-        wait_until("the files are finished", TIMEOUT, || {
-            self.find_seminar("recordings")
-                .filter(|seminar| !seminar.is_growing() && !seminar.is_cut_off())
+        wait_until("the files are finished and whole", TIMEOUT, || {
+            let seminar = self.find_seminar("recordings")?;
+            let is_finished = !seminar.is_growing() && !seminar.is_cut_off();
+            (is_finished && seminar.describe_missing_parts().is_none()).then_some(())
         });
         for station in [&mut listener, &mut self.presenter] {
             assert!(station.process.terminate(TIMEOUT).unwrap().success());
         }
 
         let [own, received] = ["own", "recordings"].map(|name| self.network.get_path(name));
-        // Nobody repairs the last second, because the presenter has left.
         for (kind, frames_per_second) in [(MediaKind::Audio, 100), (MediaKind::Video, 30)] {
             let [sent, stored] = [&own, &received].map(|path| read_frames(path, kind));
-            let equal_count = sent.iter().zip(&stored).take_while(|(a, b)| a == b).count();
             assert!(
-                equal_count > 8 * frames_per_second
-                    && equal_count + frames_per_second >= sent.len(),
-                "{kind:?}: {equal_count} of {} frames",
+                sent.len() > 8 * frames_per_second && sent == stored,
+                "{kind:?}: {} of {} frames",
+                stored.len(),
                 sent.len()
             );
         }
@@ -98,8 +97,6 @@ impl Lecture {
         assert!(pages.len() >= PAGE_COUNT);
         assert!(pages == BTreeSet::from_iter(read_frames(&received, MediaKind::Screen)));
 
-        let seminar = self.find_seminar("recordings").unwrap();
-        assert!(seminar.compute_missing_sound_ms() < 1000 && seminar.outages.is_empty());
         let mut command = create_command("export");
         let output = command
             .arg(received)
@@ -160,9 +157,8 @@ fn cut_downlink_is_repaired() {
     lecture.assert_repaired(listener);
 }
 
-#[test]
-fn time_between_a_kill_and_a_restart_is_repaired() {
-    let mut lecture = Lecture::prepare(Profile::Lossy);
+/// Kills a listener that records to `recordings`, and starts it again after the page turns.
+pub fn assert_restart_is_repaired(lecture: &mut Lecture) {
     let mut listener = lecture.network.start_station(1, LISTENER_OPTIONS);
     lecture.start_presenting();
     wait_until("a file exists", TIMEOUT, || {
@@ -173,6 +169,11 @@ fn time_between_a_kill_and_a_restart_is_repaired() {
     lecture.turn_pages();
     let listener = lecture.network.start_station(1, LISTENER_OPTIONS);
     lecture.assert_repaired(listener);
+}
+
+#[test]
+fn time_between_a_kill_and_a_restart_is_repaired() {
+    assert_restart_is_repaired(&mut Lecture::prepare(Profile::Lossy));
 }
 
 #[test]
@@ -220,6 +221,29 @@ fn what_a_full_disk_refused_is_repaired_once_it_has_space() {
         "{problem}"
     );
     fs::remove_file(lecture.network.get_path("errno")).unwrap();
+    lecture.assert_repaired(listener);
+}
+
+#[test]
+fn bytes_whose_synchronization_failed_are_not_held_until_they_are_repaired() {
+    let mut lecture = Lecture::prepare(Profile::Lossy);
+    let listener = start_with_shim(&mut lecture.network, DISK_FAULT_SHIM);
+    lecture.start_presenting();
+    let fault_path = lecture.network.get_path("sync-error");
+    fs::write(&fault_path, "").unwrap();
+    assert!(
+        listener
+            .wait_for_problem(ProblemKind::Recording)
+            .contains("Input/output error")
+    );
+    let read_ranges = || {
+        let logs = read_stored_logs(&lecture.network.get_path("recordings")).unwrap();
+        Vec::from_iter(logs.into_iter().map(|log| log.ranges))
+    };
+    let ranges = read_ranges();
+    lecture.turn_pages();
+    assert_eq!(read_ranges(), ranges);
+    fs::remove_file(fault_path).unwrap();
     lecture.assert_repaired(listener);
 }
 

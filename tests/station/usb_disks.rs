@@ -10,6 +10,7 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use serde_json::json;
 
+use crate::lesson::{Lecture, assert_restart_is_repaired};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{ChildProcess, Signal, create_command, spawn_process, wait_until};
 
@@ -211,6 +212,26 @@ fn check_deck_recording_and_export(file_system: FileSystem) {
             > 1000
     );
     assert!(!export_seminar(&network.get_path("usb")).status.success());
+}
+
+fn check_repair(file_system: FileSystem) {
+    if rerun_as_root_in_namespace() {
+        return;
+    }
+    let mut lecture = Lecture::prepare(Profile::Lossy);
+    let _disk = MountedDisk::format_and_mount(&lecture.network, file_system);
+    std::os::unix::fs::symlink("usb", lecture.network.get_path("recordings")).unwrap();
+    assert_restart_is_repaired(&mut lecture);
+}
+
+#[test]
+fn recording_is_repaired_on_exfat() {
+    check_repair(FileSystem::Exfat);
+}
+
+#[test]
+fn recording_is_repaired_on_ntfs() {
+    check_repair(FileSystem::Ntfs);
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::muxer::{Muxer, serialize_unfinished_prefix};
 
 /// The end of the name of a file that has not been moved to the recording directory.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+/// With the date and a suffix, this much of a speaker's name fits every file system's 255 bytes.
+const MAX_NAME_BYTES: usize = 200;
 /// FAT32 has no file of 4 GiB. The margin is for one batch and the index.
 const MAX_FILE_BYTES: u64 = (4 << 30) - (128 << 20);
 /// The logs are the durable copy. This limit only keeps a backlog from delaying their synchronization.
@@ -181,7 +183,8 @@ impl RecordingFile {
 pub(crate) fn iter_file_names(info: &SegmentInfo) -> impl Iterator<Item = String> + use<> {
     // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
     let date = humantime::format_rfc3339_seconds(info.start_time.max(SystemTime::UNIX_EPOCH));
-    let stem = format!("{date}_{}", info.speaker_name)
+    let name = &info.speaker_name[..info.speaker_name.floor_char_boundary(MAX_NAME_BYTES)];
+    let stem = format!("{date}_{name}")
         .replace(|character| !unicode_ident::is_xid_continue(character), "-");
     (1..).map(move |suffix: u64| match suffix {
         1 => format!("{stem}.mkv"),

@@ -6,10 +6,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use lectern_record::{LOG_DIRECTORY_NAME, LogState, read_stored_logs, read_summary};
-use lectern_types::Layer;
+use lectern_types::{Layer, MediaKind, PictureCodec};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::logs::{TestStore, TurnLogs};
-use crate::{build_logs, convert_to_time, decode_frames, encode_talk, list_files, wait_until};
+use crate::logs::{TestStore, TurnLogs, UNIX_ORIGIN_MS};
+use crate::{
+    GRANT, build_logs, convert_to_time, decode_frames, encode_slides, encode_talk, list_files,
+    wait_until,
+};
 
 fn get_turn_path(directory: &Path, logs: &TurnLogs) -> PathBuf {
     directory
@@ -206,4 +212,56 @@ fn removed_turn_is_deleted_once_its_writer_knows_and_stays_removed_after_a_resta
         TestStore::open(directory.path()).files.take_removed_turns(),
         [logs.turn]
     );
+}
+
+#[test]
+fn arbitrary_records_gaps_and_damage_give_readable_files_and_no_panic() {
+    let frames = encode_slides(1, 3);
+    for seed in 0..12 {
+        let (mut random, directory) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            tempfile::tempdir().unwrap(),
+        );
+        let mut logs = TurnLogs::new(GRANT, &"é".repeat(random.random_range(0..300)));
+        logs.unix_origin_ms = [0, UNIX_ORIGIN_MS, u64::MAX / 2][seed as usize % 3];
+        for _ in 0..150 {
+            let mut frame = frames.choose(&mut random).unwrap().clone();
+            if random.random_ratio(1, 10) {
+                frame = frames
+                    .iter()
+                    .find(|frame| frame.kind == MediaKind::Screen)
+                    .unwrap()
+                    .clone();
+                frame.kind = MediaKind::ALL[random.random_range(0..3)];
+                frame.codec = [PictureCodec::H264, PictureCodec::Av1][random.random_range(0..2)];
+                frame.reference_distance = random.random_range(0..3);
+            }
+            if random.random_ratio(1, 30) {
+                frame.capture_time = convert_to_time(random.random_range(0..100_000));
+                frame.rtp_timestamp = random.random();
+                logs.status.seminar_id = Some(random.random_range(0..2));
+                logs.status.is_seminar_ended = random.random();
+                logs.status.has_outlasted_seminar = random.random_ratio(1, 4);
+                logs.add_status(frame.capture_time);
+            }
+            logs.add_frame(&frame, None);
+        }
+        for record in logs.records.iter_mut().skip(1).filter(|_| seed % 2 == 0) {
+            let index = random.random_range(0..20 * record.bytes.len());
+            (record.bytes.get_mut(index))
+                .into_iter()
+                .for_each(|byte| *byte = random.random());
+        }
+        let mut store = TestStore::open(directory.path());
+        store.store_records(&logs, |record| record.offset % 7 != 3);
+        store.recorder.finish_recording().unwrap();
+        let error = store.recorder.get_status().error.unwrap_or_default();
+        assert!(
+            error.is_empty() || error.contains("cannot record the"),
+            "seed {seed}: {error}"
+        );
+        for path in list_files(directory.path()) {
+            read_summary(&path).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        }
+    }
 }
