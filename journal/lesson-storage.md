@@ -50,6 +50,8 @@ The offsets between the speakers' media clocks therefore place the turns, and on
 - Merging the three logs by capture time was expected to order the screen's frames. A slide enters the base log when it is encoded, behind later sound, so a moving
   frame that follows it could be read first. A frame whose index is not the next one now yields to the base log for 1 s.
 - A joiner gets the current slide under an offset that the writer may already have skipped. Waiting for a rewrite would have left a killed station's file without it.
+- A picture that came too late for its position was taken as a sure sign that a rewrite would do better. A test with arbitrary records took 173 s, because some logs drop
+  the same picture each time, and were rewritten without end. A rewrite now needs new bytes.
 - A copy was recognized by its turn and its date. With the speaker's clock, two campuses' files have both in common, and the shorter one would have been skipped. Files now have a random ID.
 - An export opened its files by name for each read. It now keeps them open, because repair may replace one meanwhile.
 - The quota was expected to protect the disk. It never deletes the running seminar, and a disk may be smaller than it, so recording also pauses at a reserve. Deleting

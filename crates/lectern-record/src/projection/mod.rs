@@ -28,8 +28,8 @@ use self::merge::Merger;
 use self::screen::ScreenConverter;
 use crate::chain::Chain;
 use crate::event::{Change, MIN_OUTAGE, RecordedId, Speaker};
-use crate::logs::TurnRanges;
 use crate::logs::cursor::Cursor;
+use crate::logs::{TurnRanges, count_bytes};
 use crate::repeater::ScreenRepeater;
 
 /// The media in one write. It bounds the time that transcoding keeps the thread from other work.
@@ -62,6 +62,8 @@ pub(crate) struct Projection {
     end: Option<TurnEnd>,
     /// Whether a picture came too late for its position.
     has_dropped_picture: bool,
+    /// The size of the logs when the projection started.
+    initial_held_bytes: u64,
     /// The skipped ranges that last longer than [`MIN_OUTAGE`], until the caller takes them.
     pub outages: TurnRanges,
     /// The number of frames that cannot be recorded and the cause, until the caller takes them.
@@ -100,6 +102,7 @@ impl Projection {
             seminar_id: None,
             end: None,
             has_dropped_picture: false,
+            initial_held_bytes: count_bytes(logs.held),
             outages: Default::default(),
             refusal: None,
         };
@@ -171,7 +174,9 @@ impl Projection {
 
     /// Returns whether a new projection would have more.
     pub(crate) fn is_outdated(&self, held: &TurnRanges) -> bool {
-        self.has_dropped_picture || self.merger.has_skipped_held_bytes(held)
+        // On the same bytes, a new projection would drop the same pictures.
+        self.has_dropped_picture && count_bytes(held) != self.initial_held_bytes
+            || self.merger.has_skipped_held_bytes(held)
     }
 
     /// Returns whether the logs have ended and have no gap. It is valid after [`Self::close_file`].

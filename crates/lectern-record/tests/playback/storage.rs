@@ -217,7 +217,7 @@ fn removed_turn_is_deleted_once_its_writer_knows_and_stays_removed_after_a_resta
 #[test]
 fn arbitrary_records_gaps_and_damage_give_readable_files_and_no_panic() {
     let frames = encode_slides(1, 3);
-    for seed in 0..12 {
+    for seed in 0..40 {
         let (mut random, directory) = (
             ChaCha8Rng::seed_from_u64(seed),
             tempfile::tempdir().unwrap(),
@@ -260,8 +260,19 @@ fn arbitrary_records_gaps_and_damage_give_readable_files_and_no_panic() {
             error.is_empty() || error.contains("cannot record the"),
             "seed {seed}: {error}"
         );
+        let mut max_written_bytes = logs
+            .records
+            .iter()
+            .map(|record| record.bytes.len() as u64)
+            .sum();
         for path in list_files(directory.path()) {
             read_summary(&path).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+            max_written_bytes += path.metadata().unwrap().len();
         }
+        let written_bytes = store.recorder.get_status().written_bytes;
+        assert!(
+            written_bytes <= max_written_bytes,
+            "seed {seed}: the files were written again"
+        );
     }
 }
