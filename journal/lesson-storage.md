@@ -52,6 +52,8 @@ The offsets between the speakers' media clocks therefore place the turns, and on
 - A joiner gets the current slide under an offset that the writer may already have skipped. Waiting for a rewrite would have left a killed station's file without it.
 - A picture that came too late for its position was taken as a sure sign that a rewrite would do better. A test with arbitrary records took 173 s, because some logs drop
   the same picture each time, and were rewritten without end. A rewrite now needs new bytes.
+- A replacement was assumed to have all that its predecessor had. But the engine starts without the turns that are older than a day, so after a step of the clock it would have replaced
+  a turn's file by one with only the new part. Files are now kept whenever the held ranges shrink.
 - A copy was recognized by its turn and its date. With the speaker's clock, two campuses' files have both in common, and the shorter one would have been skipped. Files now have a random ID.
 - An export opened its files by name for each read. It now keeps them open, because repair may replace one meanwhile.
 - The quota was expected to protect the disk. It never deletes the running seminar, and a disk may be smaller than it, so recording also pauses at a reserve. Deleting

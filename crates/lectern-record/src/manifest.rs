@@ -58,6 +58,12 @@ impl Manifest {
         Ok(())
     }
 
+    /// Forgets the listed files, so that no later one replaces them.
+    pub(crate) fn forget_files(&mut self) -> io::Result<()> {
+        self.content = Content::default();
+        self.store_content()
+    }
+
     /// Returns whether any listed name exists in the recording directory.
     pub(crate) fn has_files(&self) -> bool {
         (self.content.files.iter()).any(|entry| self.get_path(entry).try_exists().unwrap_or(true))

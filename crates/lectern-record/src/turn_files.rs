@@ -91,13 +91,9 @@ impl TurnFiles {
     /// Returns whether this object has nothing to do unless more bytes arrive.
     pub(crate) fn can_be_dropped(&self, now: Instant) -> bool {
         let is_expired = now > self.change_time + RETENTION_TIME;
-        match &self.current {
-            Some(current) => {
-                self.is_up_to_date() && (is_expired || current.are_logs_whole(&self.held))
-            }
-            // A turn without a status never gets a file, and the next start tries a failed one again.
-            None => self.is_up_to_date() || is_expired && self.successor.is_none(),
-        }
+        self.is_up_to_date()
+            && (self.current.as_ref())
+                .is_none_or(|current| is_expired || current.are_logs_whole(&self.held))
     }
 
     pub(crate) fn set_held(
@@ -165,6 +161,17 @@ impl TurnFiles {
         self.close_current_file();
         (self.successor, self.min_rewrite_time) = (None, now);
         self.manifest.set_log_bytes(0)
+    }
+
+    /// Leaves the files for good if `held` lacks bytes that they may have. New ones then start beside them.
+    pub(crate) fn keep_files_if_shrunk(&mut self, held: &TurnRanges) -> io::Result<()> {
+        let mut layers = self.held.iter().zip(held);
+        if layers.any(|(old, new)| old.iter().any(|range| !contains_range(new, range))) {
+            self.close_current_file();
+            self.successor = None;
+            self.manifest.forget_files()?;
+        }
+        Ok(())
     }
 
     /// Drops the current projection, and gives its file an index if the disk allows it.
@@ -241,6 +248,10 @@ impl TurnFiles {
             settled_ends: self.settled_ends,
         };
         self.successor = Projection::new(self.turn, self.turn_path.clone(), &mut logs)?;
+        if self.successor.is_none() && self.change_time + IDLE_TIMEOUT <= now {
+            // Without a status the turn gets no file, until more bytes arrive.
+            self.manifest.set_log_bytes(count_bytes(&self.held))?;
+        }
         Ok(())
     }
 

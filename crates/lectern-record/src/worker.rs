@@ -311,10 +311,13 @@ impl Worker {
             self.turns.insert(turn, active);
         }
         let active = self.turns.get_mut(&turn).expect("the turn was loaded");
-        if active.discard_count != state.discard_count {
+        if active.discard_count < state.discard_count {
             active.files.require_rewrite(Instant::now())?;
-            active.discard_count = state.discard_count;
+        } else {
+            // The engine starts without the logs of a turn that is not recent.
+            active.files.keep_files_if_shrunk(&state.held)?;
         }
+        active.discard_count = state.discard_count;
         let stored = StoredState {
             sequence: active.sequence + 1,
             state: state.clone(),

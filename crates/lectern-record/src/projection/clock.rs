@@ -9,6 +9,9 @@ use lectern_wire::lesson::record::Status;
 /// A later date is taken for this one, which `DateUTC` can still represent. It is in the year 2200.
 const MAX_UNIX_TIME_MS: u64 = 7_258_118_400_000;
 
+/// A studio may stay on air for weeks. A file says that it lacks at most this much of its turn's start.
+const MAX_MISSED_START: Duration = Duration::from_secs(6 * 3600);
+
 /// Extends the wrapping capture times of one turn, and maps them to UTC.
 #[derive(Clone, Copy)]
 pub(crate) struct SpeakerClock {
@@ -33,7 +36,8 @@ impl SpeakerClock {
         Self {
             ticks,
             sample: (time, system_time),
-            turn_start_time: time - Duration::from_millis(status.turn_age_ms.into()),
+            turn_start_time: time
+                - MAX_MISSED_START.min(Duration::from_millis(status.turn_age_ms.into())),
         }
     }
 

@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::encoding::{AV1_OPTIONS, encode_with_ffmpeg};
 use crate::logs::{LoggedRecord, TestStore, TurnLogs, UNIX_ORIGIN_MS};
 use crate::{
-    GRANT, build_logs, convert_to_time, decode_frames, encode_slides, get_time_s, list_files,
-    wait_for_file, wait_until,
+    GRANT, build_logs, convert_to_time, decode_frames, encode_slides, encode_talk, get_time_s,
+    list_files, wait_for_file, wait_until,
 };
 
 type TimedFrame = (u64, Vec<u8>);
@@ -308,4 +308,18 @@ fn what_the_speaker_discards_leaves_its_own_file() {
         read_only_summary(directory.path()).outages_ms,
         [4990..8000; 1]
     );
+}
+
+#[test]
+fn joiner_of_a_turn_that_began_weeks_ago_gets_a_readable_file() {
+    let (directory, mut logs) = (tempfile::tempdir().unwrap(), TurnLogs::new(GRANT, "Namur"));
+    logs.add_status(convert_to_time(0));
+    for mut frame in encode_talk(2, 2) {
+        frame.capture_time += Duration::from_secs(40 * 86_400);
+        logs.add_frame(&frame, None);
+    }
+    TestStore::open(directory.path()).store_records(&logs, |record| record.offset > 0);
+    let summary = read_only_summary(directory.path());
+    assert_eq!(summary.outages_ms, [0..6 * 3_600_000; 1]);
+    assert!(read_files(directory.path())[0].1.len() > 190);
 }

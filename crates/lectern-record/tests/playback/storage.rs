@@ -276,3 +276,22 @@ fn arbitrary_records_gaps_and_damage_give_readable_files_and_no_panic() {
         );
     }
 }
+
+#[test]
+fn turn_that_continues_after_its_logs_are_no_longer_recent_keeps_its_earlier_file() {
+    let (directory, logs) = (
+        tempfile::tempdir().unwrap(),
+        build_logs(&encode_talk(4, 4)[..300]),
+    );
+    TestStore::open(directory.path())
+        .store_records(&logs, |record| record.time < convert_to_time(1));
+    // The station was off for a day, or its clock has stepped.
+    let path = get_turn_path(directory.path(), &logs).join("state-1");
+    let file = File::options().write(true).open(path).unwrap();
+    (file.set_modified(SystemTime::now() - Duration::from_secs(25 * 3600))).unwrap();
+    TestStore::open(directory.path())
+        .store_records(&logs, |record| record.time >= convert_to_time(1));
+    let paths = list_files(directory.path());
+    let frame_counts = paths.iter().map(|path| decode_frames(path, "a").len());
+    assert_eq!(Vec::from_iter(frame_counts), [100, 200]);
+}
