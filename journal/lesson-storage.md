@@ -64,6 +64,9 @@ The offsets between the speakers' media clocks therefore place the turns, and on
 [Performance](../docs/performance.md#recording) has the costs. Of the 0.5% of a core that recording adds, the lesson thread takes 0.2 and the recorder's 0.2.
 The recorder reads each byte of the logs once, from the page cache, and once more for each replacement. A 60 s outage in a turn of 270 s led to two replacements, and rain alone to one.
 
+The recorder alone, fed a synthetic turn of two hours with 360 gaps as fast as it could take it, grew by 0.3 MiB from the first minute to the last.
+Replacing that file of 763 MiB took 6.4 s, and 3.0 s of a core, from the page cache.
+
 The model had predicted 17 to 44 MB of reads for a gap of 200 ms. Cuts of 200 and 500 ms left no gap in the logs at all, because the live stream's own repair and its copies of the
 sound arrive in time for a log, though not for playing.
 
