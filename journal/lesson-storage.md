@@ -40,7 +40,10 @@ A fade's repair waits for the end of the turn. An outage's is written during the
 the extra writing at ten times the stream's rate in a storm. A count of repaired bytes cannot be the trigger: fades alone reach any threshold, again and again.
 
 The log made these needless: the queue that reordered late audio, the reads from the playout buffers, the detector of seminar ends, the redating of files, the
-alignment by audio hashes, the grouping by titles, and the rescue of a backlog to the state directory and to shared memory.
+alignment by audio hashes, the grouping by titles, and the rescue through shared memory.
+
+The whole rescue at the exit was deleted at first, because repair would bring those frames. A review showed that it does not after the seminar, at a lone recorder, or for a speaker's own turn.
+It is back, and simpler: the inputs that are not yet durable go to one file in the state directory, and the next start queues them again.
 
 Files are dated by the speaker's wall clock, so every campus gives a turn the same name. That clock may be wrong by years, because a campus has no network.
 The offsets between the speakers' media clocks therefore place the turns, and only one wall clock dates a seminar.

@@ -437,28 +437,124 @@ fn stalled_disk_does_not_block_the_exit() {
 }
 
 #[test]
-fn frames_wait_in_memory_for_a_directory_that_fails_and_the_exit_reports_their_loss() {
-    for is_restored in [true, false] {
-        let mut network = TestNetwork::start(Profile::Clear, 1);
-        let sender = network.start_station(0, "--audio-input generated");
-        let mut recorder = network.start_station(1, "--record recordings");
-        fs::remove_dir_all(network.get_path("recordings")).unwrap();
-        fs::write(network.get_path("recordings"), "not a directory").unwrap();
-        sender.acquire_floor();
-        let played_count = wait_until("5 s of sound wait for the disk", TIMEOUT, || {
-            (read_metric(&recorder, "recording_backlog_seconds") > 5.0)
-                .then(|| recorder.get_state().audio_loss.played_frame_count)
-        });
-        if is_restored {
-            fs::remove_file(network.get_path("recordings")).unwrap();
-            wait_for_recording(&network);
-            assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
-            assert!(count_audio_frames(&network, "recordings") >= played_count as usize);
-        } else {
-            assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
-            assert!(recorder.read_log().contains("are not recorded"));
-        }
-    }
+fn frames_wait_in_memory_for_a_directory_that_fails() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let mut recorder = network.start_station(1, "--record recordings");
+    let played_count = speak_to_failed_directory(&network, &sender, &recorder);
+    fs::remove_file(network.get_path("recordings")).unwrap();
+    wait_for_recording(&network);
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    assert!(count_audio_frames(&network, "recordings") >= played_count);
+}
+
+/// Replaces the recording directory by a file, and returns the audio frames played after 5 s.
+fn speak_to_failed_directory(
+    network: &TestNetwork,
+    sender: &TestStation,
+    recorder: &TestStation,
+) -> usize {
+    fs::remove_dir_all(network.get_path("recordings")).unwrap();
+    fs::write(network.get_path("recordings"), "not a directory").unwrap();
+    sender.acquire_floor();
+    wait_until("5 s of sound wait for the disk", TIMEOUT, || {
+        (read_metric(recorder, "recording_backlog_seconds") > 5.0)
+            .then(|| recorder.get_state().audio_loss.played_frame_count as usize)
+    })
+}
+
+/// Starts station 1 with `options`, and stops it once it has stored the rescued frames.
+fn store_rescued_frames(network: &mut TestNetwork, options: &str) {
+    let mut recorder = network.start_station(1, options);
+    recorder.wait_for_log("did not take at an exit");
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+}
+
+#[test]
+fn frames_of_a_disk_that_failed_before_the_exit_reach_it_at_the_next_start() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = "--record recordings --state-directory state";
+    let mut recorder = network.start_station(1, options);
+    let played_count = speak_to_failed_directory(&network, &sender, &recorder);
+    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
+    drop(sender);
+    fs::remove_file(network.get_path("recordings")).unwrap();
+    store_rescued_frames(&mut network, options);
+    assert!(count_audio_frames(&network, "recordings") >= played_count);
+}
+
+#[test]
+fn frames_that_a_full_disk_refused_before_the_exit_reach_it_at_the_next_start() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = "--record recordings --state-directory state";
+    let (mut command, console) = network.create_station_command(1, options);
+    // Only the positioned writes fail, which the state directory does not use.
+    command.env(
+        "LD_PRELOAD",
+        network.build_shim(&DISK_FAULT_SHIM.replace("has_fault() ? -1 : mkdirat", "mkdirat")),
+    );
+    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    fs::write(network.get_path("errno"), libc::ENOSPC.to_string()).unwrap();
+    let played_count = wait_until("the disk has refused 5 s of sound", TIMEOUT, || {
+        (read_metric(&recorder, "recording_dropped_frames_total") > 500.0)
+            .then(|| recorder.get_state().audio_loss.played_frame_count)
+    });
+    recorder.process.terminate(TIMEOUT).unwrap();
+    drop(sender);
+    store_rescued_frames(&mut network, options);
+    assert!(count_audio_frames(&network, "recordings") >= played_count as usize);
+}
+
+#[test]
+fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
+    assert_backlog_outlasts_exit("state");
+}
+
+#[test]
+#[should_panic(expected = "the frames that waited are lost")]
+fn known_issue_exit_loses_the_frames_that_no_disk_took() {
+    assert_backlog_outlasts_exit("disk/state");
+}
+
+/// Stops a recorder while `disk` is stalled, and starts it again.
+fn assert_backlog_outlasts_exit(state_directory: &str) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated --screen-input generated");
+    let settings = json!({"size": "640x360", "screen": "static"});
+    sender.send_command("PUT", "/api/screen", settings);
+    let options = &format!("--record disk/recordings --state-directory {state_directory}");
+    let (mut command, console) = network.create_station_command(1, options);
+    let shim = network.build_shim(include_str!("stalled_directory_shim.c"));
+    command.env("LD_PRELOAD", shim);
+    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    sender.acquire_floor();
+    recorder.wait_for_log("started a recording");
+    fs::write(network.get_path("stalled"), "").unwrap();
+    let played_count = wait_until("frames wait for the disk", TIMEOUT, || {
+        (read_metric(&recorder, "recording_backlog_seconds") > 4.0)
+            .then(|| recorder.get_state().audio_loss.played_frame_count)
+    });
+    assert_eq!(
+        recorder.process.terminate(2 * TIMEOUT).unwrap().code(),
+        Some(2)
+    );
+    drop(sender);
+    assert!(
+        !recorder.read_log().contains("are not recorded"),
+        "the frames that waited are lost"
+    );
+
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    store_rescued_frames(&mut network, options);
+    assert!(count_audio_frames(&network, "disk/recordings") >= played_count as usize);
+    let [contents] = &read_recordings(&network, "disk/recordings")[..] else {
+        panic!("expected one file")
+    };
+    assert!(!contents.frames[MediaKind::Screen as usize].is_empty());
 }
 
 #[test]

@@ -149,6 +149,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the turn is listed twice")]
+    fn known_issue_old_files_of_a_second_campus_keep_its_clock() {
+        let files = [0, 200].map(|wall_offset_s| {
+            let mut file = build_turn("Leuven", 1, 0, wall_offset_s);
+            file.summary.sender_clock = None;
+            file
+        });
+        assert_eq!(
+            list_starts_s(files.into()),
+            [0, 0],
+            "the turn is listed twice"
+        );
+    }
+
+    #[test]
     fn files_of_one_turn_follow_its_media_clock_through_its_wraps() {
         // The speaker's wall clock stepped before a second campus began to record it.
         let files = vec![

@@ -181,6 +181,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "two seminars are listed as one")]
+    fn known_issue_old_seminars_with_a_short_break_are_one() {
+        let files = vec![
+            build_named_file(0, "Optics", &[]),
+            build_named_file(400, "Algebra", &[]),
+        ];
+        assert_eq!(count_files(files), [1, 1], "two seminars are listed as one");
+    }
+
+    #[test]
     fn title_of_a_guest_does_not_name_a_seminar() {
         let mut files = [
             build_file(0, 10, "Optics", false),

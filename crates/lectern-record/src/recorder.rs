@@ -86,10 +86,7 @@ impl Recorder {
 
     /// Returns the counters and the latest error.
     pub fn get_status(&self) -> RecordingStatus {
-        let commit_times = Vec::from_iter(
-            (self.store.lock_exchange().commits.values()).map(|commit| commit.start_time),
-        );
-        (self.store.status).get_snapshot(commit_times.into_iter().min())
+        self.store.get_status()
     }
 
     /// Stores the committed states and finishes the files. Fails if the disk makes no progress, or refuses a state.

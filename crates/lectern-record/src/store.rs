@@ -13,7 +13,7 @@ use lectern_types::{LogId, TurnId};
 use crate::logs::LogDirectory;
 use crate::logs::segments::{SegmentFiles, SegmentId, list_segments, split_range};
 use crate::logs::state::LogState;
-use crate::status::SharedStatus;
+use crate::status::{RecordingStatus, SharedStatus};
 
 pub(crate) const DELETION_MESSAGE: &str = "its logs were deleted";
 
@@ -122,9 +122,12 @@ impl LogStore {
         self.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
-    /// Returns the bytes that have been written since the start.
-    pub fn get_written_bytes(&self) -> u64 {
-        self.status.get_snapshot(None).written_bytes
+    /// Returns the counters and the latest error.
+    pub fn get_status(&self) -> RecordingStatus {
+        let commit_time = (self.lock_exchange().commits.values())
+            .map(|commit| commit.start_time)
+            .min();
+        self.status.get_snapshot(commit_time)
     }
 
     /// Reports `message` as a fault.

@@ -164,7 +164,9 @@ impl Daemon {
         self.shared.start_saving_missing_deck();
         // This waits for the disk, so it happens outside the lock.
         let state_directory = &self.shared.state_directory;
-        let result = lesson.map_or(Ok(()), |lesson| lesson.finish_recording(&mut event_sink));
+        let result = lesson.map_or(Ok(()), |lesson| {
+            lesson.finish_recording(&mut event_sink, state_directory)
+        });
         drop(event_sink);
         let move_result = self.mount_watcher.finish_moves();
         state_directory.get_monitor().wait_for_operations();

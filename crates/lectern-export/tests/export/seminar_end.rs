@@ -96,3 +96,17 @@ fn guest_whose_clock_is_days_off_is_heard_at_the_right_time() {
     let (video, _) = Video::export_directory(directory.path());
     assert_times(&video.find_onsets_s(1), &[3.37], 0.03);
 }
+
+#[test]
+#[should_panic(expected = "the lost turn is no outage")]
+fn known_issue_turn_of_which_nothing_is_stored_is_no_outage() {
+    let (mut script, directory) = (Script::default(), tempfile::tempdir().unwrap());
+    add_speech(&mut script, 0, 0, 6);
+    add_speech(&mut script, 1, 1000, 4);
+    script.lost_ms[1].push(0..6000);
+    script.record_to(directory.path());
+    assert!(
+        !find_only_seminar(directory.path()).outages.is_empty(),
+        "the lost turn is no outage"
+    );
+}

@@ -310,10 +310,24 @@ fn link_to_an_unmounted_disk_is_a_fault_that_is_retried() {
     assert_eq!(recorder.get_status().error, first_status.error);
 
     std::fs::create_dir(&target).unwrap();
-    assert!(
-        recorder
-            .get_store()
-            .open_logs(Duration::from_secs(30))
-            .is_some()
-    );
+    TestStore::connect(recorder).store_records(&build_logs(&encode_talk(1, 1)), |_| true);
+    assert_eq!(list_files(&target).len(), 1);
+}
+
+#[test]
+fn camera_that_starts_with_its_turn_and_arrives_after_the_sound_is_in_the_first_file() {
+    let (directory, mut frames) = (tempfile::tempdir().unwrap(), encode_talk(1, 1));
+    frames.extend(encoding::encode_with_ffmpeg(
+        GRANT,
+        MediaKind::Video,
+        "testsrc2=s=64x36:d=1",
+        "-bf 0",
+    ));
+    let (mut store, logs) = (TestStore::open(directory.path()), build_logs(&frames));
+    store.store_records(&logs, |record| record.layer == Layer::Base);
+    wait_until(|| store.recorder.get_status().written_bytes > 0);
+    store.store_records(&logs, |_| true);
+    drop(store);
+    let paths = list_files(directory.path());
+    assert_eq!((paths.len(), decode_frames(&paths[0], "v").len()), (1, 25));
 }

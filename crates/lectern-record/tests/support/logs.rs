@@ -131,7 +131,10 @@ pub struct TestStore {
 
 impl TestStore {
     pub fn open(directory: &Path) -> Self {
-        let recorder = Recorder::start(directory).unwrap();
+        Self::connect(Recorder::start(directory).unwrap())
+    }
+
+    pub fn connect(recorder: Recorder) -> Self {
         let (files, turns) = (recorder.get_store().open_logs(Duration::from_secs(30))).unwrap();
         Self {
             recorder,

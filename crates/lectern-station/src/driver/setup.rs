@@ -72,8 +72,15 @@ pub(crate) fn build_driver(
             transcoders.requests.waker.clone(),
             extensions.event_sink.is_some(),
         );
-        LessonService::start(directory, clock, waker, is_traced, options)
-            .map_err(|error| options.locate_error(&["record"], error))
+        LessonService::start(
+            directory,
+            clock,
+            waker,
+            is_traced,
+            options,
+            &state_directory,
+        )
+        .map_err(|error| options.locate_error(&["record"], error))
     });
     let mut station = Station::new(config, now, draw_random_bytes()?);
     if lesson.is_some() {

@@ -17,6 +17,8 @@ use crate::lock_mutex;
 const MAX_BYTES_FOR_PACKETS: usize = 8 << 20;
 const MAX_BYTES_FOR_PICTURES: usize = 48 << 20;
 const MAX_BYTES_FOR_BASE: usize = 56 << 20;
+/// The same for the inputs that were handled, and that the disk may not have yet.
+const MAX_UNSTORED_BYTES: usize = 48 << 20;
 /// The most inputs that the thread handles before it commits or sends.
 const MAX_BATCH_COUNT: usize = 512;
 
@@ -25,6 +27,14 @@ const MAX_BATCH_COUNT: usize = 512;
 pub(super) struct Exchange {
     inputs: VecDeque<(Instant, LessonInput)>,
     input_bytes: usize,
+    /// The inputs other than packets that may not be durable, and when the thread took them.
+    unstored: VecDeque<(Instant, LessonInput)>,
+    unstored_bytes: usize,
+    /// The inputs other than packets that have been queued, and those of them that have left `unstored`.
+    pub queued_count: u64,
+    pub released_count: u64,
+    /// When the disk last refused a chunk, unless it has worked since.
+    pub refusal_time: Option<Instant>,
     /// The enqueue time of the oldest input that the thread has taken and not handled.
     batch_time: Option<Instant>,
     /// The station's demand, before `repair_bodies`.
@@ -64,10 +74,31 @@ impl Exchange {
             .map(|(_, input)| get_size(input))
             .sum::<usize>();
         self.batch_time = batch.first().map(|(time, _)| *time);
+        for (_, input) in batch.iter().filter(|(_, input)| !is_packet(input)) {
+            self.unstored_bytes += get_size(input);
+            self.unstored.push_back((Instant::now(), input.clone()));
+        }
+        self.release_inputs(None);
         if self.inputs.is_empty() {
             self.inputs.shrink_to(MAX_BATCH_COUNT);
         }
         batch
+    }
+
+    /// Forgets the inputs that were taken before `stored_time`, and the oldest ones beyond the limit.
+    pub fn release_inputs(&mut self, stored_time: Option<Instant>) {
+        while let Some((_, input)) = self.unstored.pop_front_if(|(time, _)| {
+            Some(*time) < stored_time || self.unstored_bytes > MAX_UNSTORED_BYTES
+        }) {
+            self.unstored_bytes -= get_size(&input);
+            self.released_count += 1;
+        }
+    }
+
+    /// Returns the inputs that the disk may lack, oldest first.
+    pub fn list_unstored_inputs(&self) -> Vec<LessonInput> {
+        let inputs = self.unstored.iter().chain(&self.inputs);
+        inputs.map(|(_, input)| input.clone()).collect()
     }
 
     pub fn end_batch(&mut self) {
@@ -99,6 +130,7 @@ impl SharedExchange {
             };
             if exchange.input_bytes < max_bytes {
                 exchange.input_bytes += get_size(&input);
+                exchange.queued_count += u64::from(!is_packet(&input));
                 exchange.inputs.push_back((now, input));
             } else {
                 dropped_count += usize::from(matches!(input, LessonInput::Chunk(_)));
@@ -129,7 +161,11 @@ impl SharedExchange {
     }
 }
 
-fn get_size(input: &LessonInput) -> usize {
+fn is_packet(input: &LessonInput) -> bool {
+    matches!(input, LessonInput::Packet { .. })
+}
+
+pub(super) fn get_size(input: &LessonInput) -> usize {
     let byte_count = match input {
         LessonInput::Chunk(chunk) => chunk.bytes.len(),
         LessonInput::Packet { body, .. } => body.len(),

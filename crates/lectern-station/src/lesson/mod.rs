@@ -8,6 +8,7 @@ mod commands;
 mod exchange;
 mod progress;
 mod quota;
+mod rescue;
 mod storage;
 mod worker;
 
@@ -28,6 +29,7 @@ use self::exchange::SharedExchange;
 pub use self::progress::{LessonProgress, MissingBytes};
 use self::quota::start_quota_thread;
 use crate::clock::{Clock, read_host_clock};
+use crate::disk::{StateDirectory, spawn_disk_thread};
 use crate::{EventSink, StationOptions};
 
 /// The time at the exit for which the lesson thread may write its queue.
@@ -50,6 +52,7 @@ impl LessonService {
         waker: Arc<EventFd>,
         is_traced: bool,
         options: &StationOptions,
+        state_directory: &StateDirectory,
     ) -> Result<Self> {
         let (recorder, is_repairer) = (Recorder::start(directory)?, options.repair == Some(true));
         let quota_thread = options.record_quota_mib.map(|quota_mib| {
@@ -74,6 +77,13 @@ impl LessonService {
         };
         let builder = std::thread::Builder::new().name("lesson".into());
         (builder.spawn(run_thread)).context("cannot start the lesson thread")?;
+        let (state, queue, store) = (
+            state_directory.clone(),
+            exchange.clone(),
+            recorder.get_store().clone(),
+        );
+        spawn_disk_thread(move || rescue::replay_inputs(&state, &queue, &store))
+            .context("cannot start the thread for rescued frames")?;
         Ok(Self {
             recorder,
             exchange,
@@ -125,8 +135,13 @@ impl LessonService {
         self.exchange.lock().progress
     }
 
-    /// Stores what has been queued, and finishes the files. Fails if the disk has not taken all of it.
-    pub fn finish_recording(mut self, sink: &mut Option<Box<dyn EventSink>>) -> Result<()> {
+    /// Stores what has been queued, and finishes the files. What the disk does not take goes to
+    /// the `state` directory. Fails unless that is only what a reported fault refused.
+    pub fn finish_recording(
+        mut self,
+        sink: &mut Option<Box<dyn EventSink>>,
+        state: &StateDirectory,
+    ) -> Result<()> {
         self.exchange.close();
         let is_stalled =
             self.exit_receiver.recv_timeout(EXIT_TIMEOUT) == Err(RecvTimeoutError::Timeout);
@@ -139,12 +154,22 @@ impl LessonService {
                 false => Ok(()),
             }
         });
-        if let Err(error) = result {
-            bail!(
-                "cannot finish the recording: {error}; the frames that waited for it are not \
-                 recorded, unless repair brings them after the next start"
-            );
+        let exchange = self.exchange.lock();
+        if result.is_ok() && exchange.refusal_time.is_none() {
+            return Ok(());
         }
+        let inputs = exchange.list_unstored_inputs();
+        drop(exchange);
+        let outcome = match rescue::write_inputs(state, inputs) {
+            Ok(()) => "are in the state directory until the next start".into(),
+            Err(error) => {
+                format!("are not recorded, because the state directory fails too: {error}")
+            }
+        };
+        if let Err(error) = result {
+            bail!("cannot finish the recording: {error}; the frames that waited for it {outcome}");
+        }
+        tracing::warn!("the last frames that the recording disk refused {outcome}");
         Ok(())
     }
 

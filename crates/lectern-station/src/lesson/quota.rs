@@ -33,7 +33,7 @@ pub(super) fn start_quota_thread(
         // A directory without a problem is left alone until it is written, so that its disk can spin down.
         let mut checked_bytes = None;
         while stop_receiver.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let written_bytes = Some(store.get_written_bytes());
+            let written_bytes = Some(store.get_status().written_bytes);
             if checked_bytes != written_bytes {
                 let problem = check_directory(&mut quota, &directory, &store);
                 checked_bytes = written_bytes.filter(|_| problem.is_none());

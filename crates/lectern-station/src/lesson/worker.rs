@@ -26,6 +26,10 @@ const SENDING_INTERVAL: Duration = Duration::from_millis(15);
 const MAX_DECODING_DURATION: Duration = Duration::from_millis(10);
 /// After this time without work the files are closed, so that their disk can be unmounted.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An input that was handled this long before the recorder's backlog began is durable.
+const DURABILITY_MARGIN: Duration = Duration::from_secs(2);
+/// A disk that takes chunks this long after it refused one works again.
+const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// The delay after a panic, whose cause may be on air or on the disk.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 
@@ -161,6 +165,13 @@ impl<'a> Worker<'a> {
         self.context.exchange.lock().end_batch();
         if refused_count > 0 {
             self.context.store.record_dropped_frames(refused_count);
+            self.context.exchange.lock().refusal_time = Some(instant);
+        } else if batch
+            .iter()
+            .any(|(_, input)| matches!(input, LessonInput::Chunk(_)))
+        {
+            (self.context.exchange.lock().refusal_time)
+                .take_if(|time| *time + RECOVERY_TIME < instant);
         }
         !batch.is_empty()
     }
@@ -213,7 +224,11 @@ impl<'a> Worker<'a> {
             .update_repair_status(self.context.clock.read_time());
         let turns = Vec::from_iter(self.engine.iter_turns());
         let progress = (self.meter).measure_progress(&turns, &self.engine.get_statistics());
+        let backlog = self.context.store.get_status().backlog;
         let mut exchange = self.context.exchange.lock();
+        if exchange.refusal_time.is_none() {
+            exchange.release_inputs(Instant::now().checked_sub(backlog + DURABILITY_MARGIN));
+        }
         exchange.progress = LessonProgress { repair, ..progress };
         exchange.committed_command_count += std::mem::take(&mut self.command_count);
     }
