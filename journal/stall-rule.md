@@ -34,7 +34,7 @@ Steal counts only if the thread runs in that sample or the next, so a thread tha
 
 ## Tests
 
-`tests/host_stalls.rs` injects three sleeps or busy loops of 300 ms into a speaker's or a listener's protocol thread, and each run fails. A foreign thread that takes the core of the speaker, the bus or
+`tests/host_stalls.rs` injects three sleeps or busy loops of 300 to 800 ms into a speaker's or a listener's protocol thread, and each run fails. A foreign thread that takes the core of the speaker, the bus or
 the listener for 300 ms makes the run invalid. A guest cannot cause steal, so its attribution has unit tests only.
 
 Under a load average of about 100 from other programs, one browser test failed with 20 ms of stall for a delay of 46 ms. Its relay runs in the test's own process, which the path had omitted.
@@ -44,4 +44,5 @@ That process is now on the path. The run was not repeated, so this cause is not 
 
 - A thread's core is sampled every 20 ms, and less often among many threads. A thread that visits a core between two samples is missed.
 - Short stalls of one thread add up within a delay's span. At a steal of 20%, a gap of up to 100 ms can be set aside although a fault caused it. The run is then invalid, not passed.
+- In a scenario, every outside encoder counts as part of each speaker's path. The station and browser tests count all their stations.
 - Only the losses of a stall's own length are explained. A stall of the bus in a stream's first 2 s has cost three times its length, and such a run fails.

@@ -25,15 +25,17 @@ No run had an idle host: other programs kept the load average between 20 and 160
 | Group | Core-seconds |
 |---|--:|
 | 30 browser files, on 4 cores each except two | 5,825 |
-| 207 tests of `tests/station` | 1,967 |
+| 207 tests of `tests/station`, before those with pictures got four cores | 1,967 |
 | One simulation of 1,000 stations | 890 |
 | 300 random fault scenarios | 1,555 |
 | The fuzzers' cold build, in CPU time | 885 |
 
-No browser file needed its ten cores to pass, and no station test needed more than the one or two that it had reserved.
+No browser file needed its ten cores to pass.
 
 ## What failed
 
+- `--codec auto` is H.264 under four cores, so pinning silently took AV1 out of most real-time tests, and one test of AV1 passed without it. A model's review found that.
+  A station with a picture input and the default codec now gets four cores, and the fault tests of AV1 assert that it was sent.
 - A test that asked for every core was queued before later requests, and no job was backfilled while a running one was past its estimate. Two jobs then had 16 cores to themselves for 7 minutes.
   Such a test now goes last, and an overdue job is expected to overrun by as much again.
 - The chain of Cargo jobs began with the documentation tests, on one core. Long tests took the other cores meanwhile, and the fuzzers' build waited 7 minutes for six. The chain now begins with its widest jobs.

@@ -92,7 +92,7 @@ fn wait_for_value(client: &HttpClient, path: &str, pointer: &str, expected: Valu
 
 #[test]
 fn guest_joins_and_the_seminar_recovers_from_a_crash() {
-    let _cores = reserve_cores(2);
+    let _cores = reserve_cores(6);
     let demo = Demo::start();
     let state: Value = demo.create_client("Liège").get_json("/api/state").unwrap();
     assert_eq!(state["presenter"], "Namur");
@@ -140,7 +140,7 @@ fn guest_joins_and_the_seminar_recovers_from_a_crash() {
 
 #[test]
 fn page_refuses_other_origins_forged_hosts_and_unknown_faults() {
-    let _cores = reserve_cores(2);
+    let _cores = reserve_cores(6);
     let demo = Demo::start();
     assert!(
         demo.create_client("Watch")

@@ -32,6 +32,15 @@ fn play_fault(name: &str) -> ScenarioRun {
     ScenarioRun::assert_passes(&load_fault(name, CodecChoice::H264))
 }
 
+fn play_fault_in_av1(name: &str) -> ScenarioRun {
+    let run = ScenarioRun::assert_passes(&load_fault(name, CodecChoice::Auto));
+    let metrics = &run.read_report()["metrics"];
+    let has_av1 = |name| metrics[name].as_f64() > Some(0.0);
+    let is_av1_sent = has_av1("video_av1_percent") || has_av1("screen_av1_percent");
+    assert!(is_av1_sent || get_core_count() < support::AV1_CORE_COUNT);
+    run
+}
+
 fn play_contention(change_channel: impl FnOnce(&mut ChannelSettings)) -> ScenarioRun {
     let mut scenario = load_fault("contention", CodecChoice::H264);
     change_channel(&mut scenario.channel);
@@ -135,13 +144,13 @@ fn silence_of_5500_ms_never_gives_two_senders() {
 
 #[test]
 fn av1_sender_survives_every_action() {
-    let run = ScenarioRun::assert_passes(&load_fault("every-action", CodecChoice::Auto));
+    let run = play_fault_in_av1("every-action");
     assert_eq!(run.read_metric("grant_count"), 3.0);
 }
 
 #[test]
 fn av1_senders_keep_their_grants_through_a_silence_of_4900_ms() {
-    let run = ScenarioRun::assert_passes(&load_fault("silence-4900ms", CodecChoice::Auto));
+    let run = play_fault_in_av1("silence-4900ms");
     assert_eq!(run.read_metric("grant_count"), 4.0);
 }
 

@@ -50,6 +50,12 @@ fn assert_own_delay_fails(trace_name: &str, action: &str, core_count: usize) {
     let failures = list_run_failures(&run);
     let is_lost_audio = |failure: &String| failure.starts_with("media_continuity");
     assert!(failures.iter().any(is_lost_audio), "{failures:#?}");
+    // The longest sleep covers a heartbeat. A thread that spins can also wait for its core for that long.
+    let is_overload = |failure: &String| failure.starts_with("host_overload");
+    assert!(
+        action != "sleep" || failures.iter().any(is_overload),
+        "{failures:#?}"
+    );
 }
 
 #[test]

@@ -156,7 +156,7 @@ fn no_station_outlives_the_runner_even_if_paused() {
 
 /// Plays a scenario of six stations with two runners, and asserts that both pass.
 fn play_on_two_hosts(text: &str) -> [ScenarioRun; 2] {
-    let _cores = reserve_cores(3);
+    let _cores = reserve_cores(support::AV1_CORE_COUNT);
     let hub_address = PortAllocator::default()
         .allocate_ports(1)
         .unwrap()

@@ -1,4 +1,4 @@
-/* Delays the protocol thread of the station whose trace is named STALL_TRACE, three times for 300 ms, from 9 s after its
+/* Delays the protocol thread of the station whose trace is named STALL_TRACE, for 300, 300 and 800 ms, from 9 s after its
    start. STALL_ACTION is "sleep" or "spin". */
 
 #define _GNU_SOURCE
@@ -10,7 +10,7 @@
 #include <time.h>
 #include <unistd.h>
 
-static const double FIRST_TIME_S = 9, INTERVAL_S = 1, DURATION_S = 0.3;
+static const double FIRST_TIME_S = 9, INTERVAL_S = 1, DURATIONS_S[] = {0.8, 0.3, 0.3};
 static double next_time_s;
 static int remaining_count;
 
@@ -34,11 +34,11 @@ static void delay_thread(void) {
     if (remaining_count == 0 || read_time_s() < next_time_s || prctl(PR_GET_NAME, name) || strcmp(name, "protocol")) {
         return;
     }
-    remaining_count--;
+    double duration_s = DURATIONS_S[--remaining_count];
     next_time_s += INTERVAL_S;
-    double end_time_s = read_time_s() + DURATION_S;
+    double end_time_s = read_time_s() + duration_s;
     if (strcmp(getenv("STALL_ACTION"), "sleep") == 0) {
-        usleep(DURATION_S * 1e6);
+        usleep(duration_s * 1e6);
     }
     while (read_time_s() < end_time_s) {
     }

@@ -104,6 +104,10 @@ impl TestNetwork {
 
     /// Returns the command for station `index`, whose addresses are in `station-INDEX.toml`.
     pub fn create_station_command(&mut self, index: usize, options: &str) -> (Command, SocketAddr) {
+        let has_pictures = options.contains("--video-input") || options.contains("--screen-input");
+        if has_pictures && !options.contains("--codec") {
+            lectern_test_runner::widen_affinity(crate::support::AV1_CORE_COUNT);
+        }
         let StationAddress {
             downlink,
             uplink_source,

@@ -19,6 +19,9 @@ pub use lectern_test_runner::{
     CoreReservation, get_core_count, report_notice, report_skipped, reserve_cores,
 };
 
+/// `--codec auto` is H.264 on fewer cores, so a test of the default codec needs these.
+pub const AV1_CORE_COUNT: usize = 4;
+
 /// The path of the binary under test.
 pub const LECTERN_PATH: &str = env!("CARGO_BIN_EXE_lectern");
 

@@ -37,13 +37,17 @@ pub fn select_codec(mut scenario: Scenario, codec: CodecChoice) -> Scenario {
     scenario
 }
 
+fn has_pictures(scenario: &Scenario) -> bool {
+    scenario.events.iter().any(|event| {
+        matches!(event.action, Action::RequestFloor { media, .. } if media.iter().any(|kind| kind != MediaKind::Audio))
+    })
+}
+
 /// Lists `scenario` in H.264, which fills a slot, and also in AV1 if it has pictures, whose keyframes are rare.
 ///
 /// Each step prints the codec and the seed, which the output of a failed test then ends with.
 pub fn iter_codec_variants(scenario: Scenario) -> impl Iterator<Item = Scenario> {
-    let has_pictures = scenario.events.iter().any(|event| {
-        matches!(event.action, Action::RequestFloor { media, .. } if media.iter().any(|kind| kind != MediaKind::Audio))
-    });
+    let has_pictures = has_pictures(&scenario);
     let codecs = std::iter::once(CodecChoice::H264).chain(has_pictures.then_some(CodecChoice::Av1));
     codecs.map(move |codec| {
         println!("codec {codec}, seed {}", scenario.seed);
@@ -125,8 +129,11 @@ impl ScenarioRun {
     }
 
     fn play_scenario(scenario: &Scenario, judge_run: fn(&Path, &[PathBuf], &str)) -> Self {
-        let _cores =
-            reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
+        let mut core_count = (estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize;
+        if scenario.stations.codec == CodecChoice::Auto && has_pictures(scenario) {
+            core_count = core_count.max(super::AV1_CORE_COUNT);
+        }
+        let _cores = reserve_cores(core_count);
         let mut run = Self::prepare(&scenario.to_toml());
         let output = run.create_command().output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();

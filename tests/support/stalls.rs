@@ -41,6 +41,10 @@ const PICTURE_THREADS: &[&str] = &[
     "Video",
 ];
 
+/// The time from a frame's capture to its playout, in which a stall delays it.
+const TRANSIT_TIME: Micros = 500 * MILLISECOND;
+const WINDOW_STEP: Micros = 100 * MILLISECOND;
+
 static MONITOR: OnceLock<StallMonitor> = OnceLock::new();
 
 /// Starts to sample this process and its descendants, unless that has been done.
@@ -54,7 +58,14 @@ pub fn is_ffmpeg(process: &Process) -> bool {
 }
 
 /// Returns the longest stall within `span` of a thread that carries one of `kinds`, in any process that `monitor` samples.
-pub fn find_media_stall(monitor: &StallMonitor, kinds: &[MediaKind], span: Range<Micros>) -> Stall {
+///
+/// Short stalls add up only within a window that is as long as `delay` and one frame's transit.
+pub fn find_media_stall(
+    monitor: &StallMonitor,
+    kinds: &[MediaKind],
+    span: Range<Micros>,
+    delay: Micros,
+) -> Stall {
     let media_prefixes = kinds.iter().flat_map(|kind| match kind {
         MediaKind::Audio => AUDIO_THREADS,
         MediaKind::Video | MediaKind::Screen => PICTURE_THREADS,
@@ -66,7 +77,12 @@ pub fn find_media_stall(monitor: &StallMonitor, kinds: &[MediaKind], span: Range
             || is_ffmpeg(process)
             || prefixes.iter().any(|prefix| name.starts_with(*prefix))
     };
-    monitor.find_longest_stall(span, |_| true, is_on_path)
+    let starts = (span.start..span.end).step_by(WINDOW_STEP as usize);
+    let windows = starts.map(|start| start..span.end.min(start + delay + TRANSIT_TIME));
+    let stalls = windows.map(|window| monitor.find_longest_stall(window, |_| true, is_on_path));
+    stalls
+        .max_by_key(|stall| stall.duration)
+        .unwrap_or_default()
 }
 
 /// Names the thread and the duration of `stall`.
@@ -90,7 +106,7 @@ pub fn judge_timing_violation(
     let monitor = MONITOR
         .get()
         .expect("the stall monitor has not been started");
-    let stall = find_media_stall(monitor, kinds, span);
+    let stall = find_media_stall(monitor, kinds, span, duration);
     let (duration_ms, stall_text) = (duration / MILLISECOND, describe_stall(&stall));
     let text = format!("{violation}. That takes a stall of {duration_ms} ms, and {stall_text}");
     assert!(stall.duration >= duration.max(1), "{text}");

@@ -161,7 +161,12 @@ impl RunProcesses {
     fn find_stall(&self, threads: &[(u32, &str)], delay: &Delay) -> Stall {
         start_stall_monitor().find_longest_stall(
             self.origin + delay.span.start..self.origin + delay.span.end,
-            |process| threads.iter().any(|&(id, _)| id == process.id),
+            |process| {
+                // A station's decoders and workers are its own load.
+                (threads.iter()).any(|&(id, prefix)| {
+                    id == process.id || (prefix == "protocol" && id == process.parent_id)
+                })
+            },
             |process, name| {
                 (threads.iter()).any(|&(id, prefix)| id == process.id && name.starts_with(prefix))
             },

@@ -112,10 +112,12 @@ fn measure_own_load(
     let span = sample.span.start - sample.wait_time..sample.span.end;
     let other_threads = (processes.iter().flat_map(|process| &process.threads))
         .filter(|&other| !std::ptr::eq(other, thread));
+    let own_processes =
+        (processes.iter()).filter(|other| other.is_station() || other.id == process.id);
     other_threads
         .flat_map(|other| select_samples(&other.samples, &span))
         .filter(|other| other.cores.iter().any(|core| sample.cores.contains(core)))
-        .chain(select_samples(&process.other_samples, &span))
+        .chain(own_processes.flat_map(|own| select_samples(&own.other_samples, &span)))
         .map(|other| other.run_time)
         .sum()
 }

@@ -36,14 +36,21 @@ pub fn get_core_count() -> usize {
 /// If the runner gave the process fewer cores, the process exits here and is started again with enough.
 /// Under `cargo test`, the call waits until the tests beside it have left that many cores unreserved.
 pub fn reserve_cores(core_count: usize) -> CoreReservation {
-    let required_count = core_count.min(get_core_count());
-    if !Message::CoreCount(core_count).send() {
-        return lock_cores(required_count);
+    if widen_affinity(core_count) {
+        return CoreReservation { _locks: Vec::new() };
     }
-    if list_allowed_cores().len() < required_count {
+    lock_cores(core_count.min(get_core_count()))
+}
+
+/// Does what [`reserve_cores`] does under the runner, for a test that may hold a smaller reservation.
+///
+/// Returns `false` under `cargo test`, where the test may already run on every core.
+pub fn widen_affinity(core_count: usize) -> bool {
+    let has_runner = Message::CoreCount(core_count).send();
+    if has_runner && list_allowed_cores().len() < core_count.min(get_core_count()) {
         std::process::exit(1);
     }
-    CoreReservation { _locks: Vec::new() }
+    has_runner
 }
 
 fn lock_cores(core_count: usize) -> CoreReservation {

@@ -7,5 +7,6 @@ mod message;
 
 pub use cores::{
     CORE_COUNT_VARIABLE, CoreReservation, get_core_count, list_allowed_cores, reserve_cores,
+    widen_affinity,
 };
 pub use message::{MESSAGE_FILE_VARIABLE, Message, report_invalid, report_notice, report_skipped};

@@ -21,7 +21,8 @@ for (const handle of [monitor, monitor.stdin, monitor.stdout]) handle.unref();
 export async function assertOnTime(medium, delayMs, violation, startTime, endTime = Date.now()) {
   if (delayMs <= 0) return;
   monitor.stdout.ref();
-  monitor.stdin.write(`${JSON.stringify([medium, Math.floor(startTime - TRANSIT_TIME_MS), Math.ceil(endTime)])}\n`);
+  const times = [delayMs, startTime - TRANSIT_TIME_MS, endTime].map(Math.ceil);
+  monitor.stdin.write(`${JSON.stringify([medium, ...times])}\n`);
   const [stallMs, description] = JSON.parse(await once(monitor.stdout, "data"));
   monitor.stdout.unref();
   const text = `${violation}. That takes a stall of ${Math.ceil(delayMs)} ms, and ${description}`;
