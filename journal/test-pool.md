@@ -30,6 +30,9 @@ No run had an idle host: other programs kept the load average between 20 and 160
 | 300 random fault scenarios | 1,555 |
 | The fuzzers' cold build, in CPU time | 885 |
 
+One whole run on 30 cores, at a load average of 70 to 160, took 104 s to build the tests and 1,850 s to run 1,899 jobs. The linters and the fuzzers were built cold, and the two real runs of 1,000 stations were skipped.
+The aim of 20 minutes on 32 idle cores has not been measured.
+
 No browser file needed its ten cores to pass.
 
 ## What failed
