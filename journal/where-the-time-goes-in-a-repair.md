@@ -43,4 +43,7 @@ A sender cannot move that share to the camera once sound is complete, because it
 
 The long tail is under 6% of the time from 60 s on. Listeners' random loss ranges from 1 to 5%, which would account for about half of that. We did not examine single stations.
 
+One run on real processes (the deck with a repairer, seed 8201, 52 stations) had medians of 0.8, 2.5 and 13.8 s for outages of 2, 10 and 60 s, within 0.6 s of the simulator's.
+Its median listener used 1.4% of a core, computing and in the kernel together, so it too waited for packets. Its time on the disk was not measured.
+
 **What stands in the way** without a repairer is [the share of the slot](lesson-share.md): more of it costs the live stream more than 0.1 points of video loss or 1 dB.
