@@ -92,3 +92,10 @@ fn turn_outlasts_the_grant_that_an_uplink_outage_costs() {
         report.lesson_outages
     );
 }
+
+#[test]
+fn restarted_guest_delivers_the_end_of_the_turn_that_it_crashed_in() {
+    let report = simulate_lesson("guest-crash");
+    let tenures = list_tenures(&report, 1);
+    assert!(tenures.len() == 2 && tenures[1].1 < 70.0, "{tenures:?}");
+}

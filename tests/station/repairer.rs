@@ -171,8 +171,8 @@ fn deliver_uplink_outage(
 }
 
 /// Returns the seconds of sound that are left of a guest that was cut off for 10 s and missed a
-/// request to mute, after its user's request with `method`.
-fn decide_guests_outage(method: &str, min_duration_s: usize) -> usize {
+/// request to mute, after its user's request with `method`, and the base bytes that the presenter reports as missing.
+fn decide_guests_outage(method: &str, min_duration_s: usize) -> (usize, u64) {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let presenter = start_presenter(&mut network);
     let guest = start_recorder(&mut network, 1, "");
@@ -205,7 +205,9 @@ fn decide_guests_outage(method: &str, min_duration_s: usize) -> usize {
             .repair
             .needs_confirmation
     );
-    wait_for_equal_sound(&network, [1, 0], "station-1", min_duration_s)
+    let duration_s = wait_for_equal_sound(&network, [1, 0], "station-1", min_duration_s);
+    let lesson = get_status(&presenter).recording.unwrap().lesson;
+    (duration_s, lesson.missing_bytes.base)
 }
 
 #[test]
@@ -215,5 +217,11 @@ fn outage_after_a_missed_request_is_delivered_once_the_user_confirms() {
 
 #[test]
 fn discarded_outage_is_in_no_stations_files() {
-    assert!(decide_guests_outage("DELETE", 1) < 9);
+    assert!(decide_guests_outage("DELETE", 1).0 < 9);
+}
+
+#[test]
+fn known_issue_discarded_outage_counts_as_awaiting_repair() {
+    // 10 s of sound at 64 kbit/s are 80 kB.
+    assert!(decide_guests_outage("DELETE", 1).1 > 60_000);
 }

@@ -94,6 +94,8 @@ impl Duties {
                 (logs.iter_turns())
                     .any(|other| other.has_presenter && other.end_unix_ms > turn.end_unix_ms)
             };
+            // A turn that an earlier process crashed in has no end record, and no clearance.
+            let has_ended = turn.logs[0].is_final || !self.clearances.contains_key(&turn.id);
             let duty = match turn.duty {
                 Duty::Lesson if has_all && catalog.is_repairer => {
                     self.repairer_times_ms.insert(turn.id, unix_ms);
@@ -101,9 +103,10 @@ impl Duties {
                 }
                 Duty::Lesson if has_all && has_successor() => Duty::Done,
                 Duty::None | Duty::OwnTurn(_) if has_all && summary.is_final => Duty::Done,
+                Duty::OwnTurn(_) if has_all && has_ended => Duty::Done,
                 Duty::None
                     if !has_all
-                        && turn.logs[0].is_final
+                        && has_ended
                         && GAP_REPORT_AGES_MS.contains(&(unix_ms - turn.end_unix_ms)) =>
                 {
                     Duty::OwnTurn(unix_ms)
