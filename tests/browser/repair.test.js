@@ -44,6 +44,19 @@ describe("the repair that a speaker's station sends", () => {
     await guest.closeConsole();
   });
 
+  it("says that a guest is still recorded after an outage has cost its slot", async () => {
+    const page = await guest.openConsole();
+    await guest.station.sendRequest("POST", "floor");
+    await guest.waitForState(({ own }) => own.floor === "on_air");
+    network.injectFault("cut", guest.station, 14, "up");
+    await waitForText(page, "body", "Waiting");
+    await waitForText(page, "#kept-lesson", "Your link is out");
+    assert.match(await page.textContent("#lesson-status"), /You are being recorded/);
+    await guest.waitForState(({ own, lesson }) => own.floor === "on_air" && !lesson.repair.is_keeping);
+    await guest.station.sendRequest("DELETE", "floor");
+    await guest.closeConsole();
+  });
+
   it("says that the last presenter still sends the lesson, and stops on a click", async () => {
     const page = await lecturer.openConsole();
     assert.ok(await page.locator("#owed-repair").isHidden());

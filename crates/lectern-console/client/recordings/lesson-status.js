@@ -27,7 +27,8 @@ export class LessonStatus {
   render() {
     const { state, isPresenting } = this.#session;
     const { lesson } = state;
-    const isRecorded = state.own.floor === "on_air" && (lesson.is_recording || lesson.is_repaired);
+    const isOnAir = state.own.floor === "on_air";
+    const isRecorded = lesson.repair.is_keeping || (isOnAir && (lesson.is_recording || lesson.is_repaired));
     const parts = [
       isRecorded ? "You are being recorded" : "",
       isPresenting && !lesson.is_recording ? "This station has no --record, so it repairs no campus's outage" : "",

@@ -28,7 +28,7 @@ export class RepairPrompts {
     setText(
       "#kept-lesson span",
       isKeeping
-        ? "This station keeps what you have on air, and delivers it to the other campuses' recordings when the link returns."
+        ? "This station keeps what you say and show, and delivers it to the other campuses' recordings when the link returns."
         : "The presenter may have asked you to mute or to leave during that time, so it has not been delivered.",
     );
     setText("#discard-kept", isKeeping ? "Discard what is kept so far" : "Discard");
