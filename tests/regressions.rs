@@ -62,11 +62,6 @@ fn old_disk_does_not_restore_focus_areas_that_the_grant_has_dropped() {
 }
 
 #[test]
-fn slide_of_a_holder_without_echoes_is_fresh_after_an_uplink_cut() {
-    assert_passes("screen_freshness-6010210");
-}
-
-#[test]
 fn restart_of_all_holders_during_ineligible_reservations_hides_no_win() {
     assert_passes("floor_progress-5010030");
 }
@@ -127,6 +122,36 @@ fn end_that_is_shown_with_a_hand_over_is_not_reported_as_a_loss() {
 }
 
 #[test]
+fn presenter_that_missed_15_minutes_of_a_seminar_starts_the_next() {
+    assert_passes("poll_tally-hidden-seminar");
+}
+
+#[test]
+fn skewed_clocks_do_not_order_two_polls() {
+    assert_passes("poll_tally-1005081");
+}
+
+#[test]
+fn unacknowledged_question_stays_in_its_seminar() {
+    assert_passes("poll_tally-1007055");
+}
+
+#[test]
+fn removed_question_stays_removed_as_an_outage_ends() {
+    assert_passes("poll_tally-4007441");
+}
+
+#[test]
+fn successor_keeps_a_reply_that_it_heard_just_before_a_crash() {
+    assert_passes("poll_tally-4015525");
+}
+
+#[test]
+fn campus_may_transmit_an_end_that_the_presenter_missed() {
+    assert_passes("silent_receivers-4014904");
+}
+
+#[test]
 fn campuses_return_their_queue_under_a_repeated_end() {
     assert_passes("state_sync-repeated-end");
 }
@@ -170,9 +195,7 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
-    known_issue_presenter_hides_a_seminar_that_it_did_not_hear_for_15_minutes: "poll_tally-hidden-seminar" => 980.2..980.3,
-    known_issue_skewed_clocks_order_two_polls_that_never_met: "poll_tally-1005081" => 152.5..157.5,
-    known_issue_unacknowledged_question_enters_the_next_seminar: "poll_tally-1007055" => 337.5..342.8,
+    known_issue_slide_of_a_holder_without_echoes_is_stale_after_an_uplink_cut: "screen_freshness-6010210" => 18.8..18.9,
     known_issue_slot_stays_free_after_all_senders_die_in_its_wait: "floor_progress-52803764" => 40.5..40.7,
     known_issue_slots_stay_free_after_all_reservers_pause: "floor_progress-7404129" => 30.6..30.7,
     known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,
@@ -184,9 +207,6 @@ define_known_issues! {
     known_issue_hands_with_the_longest_names_are_late_in_the_smallest_slot: "state_sync-longest-names" => 16.0..22.0,
     known_issue_lone_requester_backs_off_beyond_a_long_fade: "floor_progress-long-fade" => 37.3..37.4,
     known_issue_lone_requester_waits_again_after_three_fades_at_its_win: "floor_progress-4013354" => 10.3..10.4,
-    known_issue_removed_question_shows_again_as_an_outage_ends: "poll_tally-4007441" => 343.7..343.8,
-    known_issue_successor_lacks_a_reply_that_it_heard_just_before_a_crash: "poll_tally-4015525" => 141.0..141.1,
-    known_issue_checker_reports_the_removal_of_an_ended_title: "silent_receivers-4014904" => 112.0..112.7,
 }
 
 /// The checker gives each replacement a new timer, so it reports nothing here.

@@ -90,9 +90,8 @@ fn fixed_random_fault_scenarios_pass() {
     assert_exploration_passes("300", &[]);
 }
 
-/// The checker says so when a station hides a seminar that it could not tell from an ended one, which is a known failure of seed 99.
 #[test]
-fn series_of_seminars_fail_only_where_a_station_takes_one_for_ended() {
+fn fixed_series_of_seminars_pass() {
     let (_cores, directory) = (
         reserve_cores(get_thread_count()),
         tempfile::tempdir().unwrap(),
@@ -107,19 +106,8 @@ fn series_of_seminars_fail_only_where_a_station_takes_one_for_ended() {
         "--threads",
         &thread_count,
     ];
-    let (_, text) = run_lectern("explore", &arguments, directory.path(), 1);
-    assert!(text.contains("299 of 300 scenarios passed"), "{text}");
-    let path = directory.path().join("poll_tally-99.toml");
-    let report = simulate_and_check(&Scenario::load(&path).expect(&text)).unwrap();
-    assert!(!report.passed);
-    for violation in report.violations {
-        assert!(
-            violation.check == "poll_tally"
-                && (106.8..106.9).contains(&violation.time_s)
-                && violation.message.ends_with("take the seminar for ended."),
-            "{violation:#?}"
-        );
-    }
+    let (_, text) = run_lectern("explore", &arguments, directory.path(), 0);
+    assert!(text.contains("300 of 300 scenarios passed"), "{text}");
 }
 
 /// Each file is a failure of `--series`, reduced to the events that it needs.

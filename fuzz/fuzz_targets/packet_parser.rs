@@ -4,12 +4,12 @@
 
 use lectern_types::{GrantId, Layer, LogId, Slot, TurnId};
 use lectern_wire::bundle::split_datagram;
-use lectern_wire::control::{Claim, Control, ShortGrantBody};
+use lectern_wire::control::{Claim, Control, ShortGrantBody, read_released_end};
 use lectern_wire::lesson::literal::{Literal, find_release_literals};
 use lectern_wire::lesson::record::{Record, RecordContent};
 use lectern_wire::media::{AudioEntry, AudioHeader, Fragment, FrameHeader, PageTurn, SymbolBody};
-use lectern_wire::state::{Item, ItemKind, StateBody, StoredState};
-use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader, WireTime};
+use lectern_wire::state::{Item, ItemKind, StateBody, Submission};
+use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, PacketKind, Reader, WireTime};
 
 const GRANT: GrantId = GrantId {
     slot: Slot::ALL[0],
@@ -41,7 +41,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Claim,
         Control,
         StateBody,
-        StoredState,
         PageTurn
     );
     if let Ok(header) = Header::parse(bytes) {
@@ -57,11 +56,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     for kind in ItemKind::ALL {
         if let Ok(item) = Item::parse(kind, bytes) {
-            assert_eq!(item.to_bytes(), bytes);
-        }
-        if let Ok(item) = Item::parse_with_updates(kind, bytes) {
             assert_eq!(Item::parse(kind, &item.to_bytes()), Ok(item));
         }
+    }
+    if let Ok((point, submission)) = Submission::parse_body(bytes) {
+        let body = submission.to_body(point);
+        assert_eq!(Submission::parse_body(&body), Ok((point, submission)));
     }
     if let Ok(symbol) = SymbolBody::parse(bytes) {
         let mut body = Vec::new();
@@ -96,6 +96,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = (
         AudioHeader::read(&mut Reader::new(bytes)),
         Fragment::parse(bytes),
+        read_released_end(PacketKind::Control, bytes),
         FrameHeader::read(&mut Reader::new(bytes)),
         Record::verify(LOG, 0, bytes),
         find_release_literals(bytes).and_then(|mut reader| Literal::read(&mut reader)),

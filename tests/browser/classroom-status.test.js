@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { rmSync } from "node:fs";
+import { cpSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
@@ -55,6 +55,8 @@ describe("the status that a classroom shows", () => {
       }),
     );
     await role;
+    await lecturer.waitForState(({ seminar_id: id }) => id !== null);
+    cpSync(stateDirectory, join(network.directory, "backup"), { recursive: true });
   });
   after(async () => {
     network.stop();
@@ -145,11 +147,12 @@ describe("the status that a classroom shows", () => {
     await waitForText(ada, "#own-questions", "Is this kept?✓ The presenter has it");
   });
 
-  it("offers to send again what a presenter lost with its disk, and transmits nothing until then", async () => {
+  it("offers to send again what a presenter with an old disk lacks, and transmits nothing until then", async () => {
     await hall.station.restart();
     lecturer.station.process.kill("SIGTERM");
     await once(lecturer.station.process, "exit");
     rmSync(join(network.directory, "lecturer"), { recursive: true });
+    renameSync(join(network.directory, "backup"), join(network.directory, "lecturer"));
     await lecturer.station.start();
     await lecturer.takePresenterRole();
     await waitForText(ada, "#own-questions", "send it again");

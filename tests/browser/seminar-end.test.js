@@ -101,3 +101,36 @@ test("a guest's page repeats after a restart only a request from after the end",
   await assertOffAir();
   assert.deepEqual(page.errors, []);
 });
+
+test("a console continues a seminar that is off air, or starts one without its entries", async (context) => {
+  const network = await Network.start("clear");
+  context.after(() => network.stop());
+  const browser = await launchBrowser(network);
+  context.after(() => browser.close());
+  const station = await network.startStation("Namur", { "audio-input": "generated" });
+  const lecturer = new Campus(station, browser);
+  const page = await lecturer.openConsole();
+  const presentSeminar = async (index) => {
+    await station.sendRequest("DELETE", "floor");
+    await waitForText(page, "#placeholder", "The seminar is off air");
+    await waitForText(page, "#seminar-select", "Continue “Optics”");
+    await page.locator("#seminar-select").selectOption({ index });
+    await clickButton(page, "Request floor");
+    await page.locator("#present").click();
+    await lecturer.waitForState(({ own, seminar_on_air: isOnAir }) => own.presenter === "presenting" && isOnAir);
+    return station.getState();
+  };
+  await station.sendRequest("PUT", "description", { text: "Optics" });
+  await station.sendRequest("POST", "floor");
+  await station.sendRequest("POST", "presenter", { seminar: "new" });
+  await station.sendRequest("POST", "questions", { text: "Why?" });
+  await lecturer.waitForState(({ questions }) => questions.length === 1);
+  const { seminar_id: firstId } = await station.getState();
+
+  const continued = await presentSeminar(1);
+  assert.deepEqual([continued.seminar_id, continued.questions.length], [firstId, 1]);
+  const started = await presentSeminar(0);
+  assert.notEqual(started.seminar_id, firstId);
+  assert.deepEqual([started.questions, started.own.questions], [[], []]);
+  assert.deepEqual(page.errors, []);
+});

@@ -251,7 +251,7 @@ describe("a seminar in rain", () => {
 
   it("returns to the empty stage and stops the devices after a release", async () => {
     await clickButton(lecturer, "Release floor");
-    await waitForText(lecturer, "#placeholder", "No seminar is being received");
+    await waitForText(lecturer, "#placeholder", "The seminar is off air");
     assert.ok(await lecturer.evaluate(() => window.openedTracks.every((track) => track.readyState === "ended")));
   });
 });

@@ -502,6 +502,8 @@ describe("the choice of sources", () => {
 
     // That end is known to the next request, even if an outage hides it before the next restart.
     await clickButton(lecturer.page, "Go on air again");
+    await lecturer.waitForState(({ own, seminar_ended: isEnded }) => own.floor === "on_air" && isEnded);
+    await lecturer.page.locator("#present").click();
     await waitForText(lecturer.page, "#floor-detail", "You are the presenter");
     network.injectFault("cut", lecturer.station, 8, "down");
     await lecturer.waitForState(({ slots }) => slots.every(({ holder }) => holder !== "Mons"));

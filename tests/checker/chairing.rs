@@ -114,6 +114,7 @@ fn show_poll(
     status: Option<AnswerStatus>,
 ) {
     let seminar = SeminarSummary {
+        id: Some(lectern_types::SeminarId(1)),
         poll: Some((POLL_ID, PollPhase::Open)),
         own_answer: status.map(|status| (pad_votes(&[1]), status)),
         ..Default::default()
@@ -128,7 +129,9 @@ fn show_poll(
 /// Station 0 presents an open poll, which station 1 answers at `time_s`.
 fn answer_poll(records: &mut Records, time_s: f64) {
     make_presenter(records);
-    show_poll(records, 0, 2.0, None);
+    for station in Vec::from_iter(records.stations.keys().copied()) {
+        show_poll(records, station, 2.0, None);
+    }
     records.add_command(
         1,
         time_s,

@@ -50,23 +50,34 @@ static ACTIVE_RUN: LazyLock<Records> = LazyLock::new(|| {
 fn entries_that_a_disk_held_must_return_with_it() {
     let mut records = PASSIVE_RUN.clone();
     records.add_runner_event(18.001, RunnerEvent::MountDisk(SUCCESSOR, Disk::CopyOf(0)));
-    for message in [
-        "started without the whole tally",
-        "lacked an answer",
-        "lacked the question",
-    ] {
+    for message in ["started without the whole tally", "did not continue"] {
         records.assert_violation("poll_tally", message);
     }
 }
 
 #[test]
-fn witness_owes_a_question_once_its_user_has_used_the_channel() {
+fn witness_owes_its_seminar_once_its_user_has_used_the_channel() {
     let mut records = PASSIVE_RUN.clone();
     records.add_command(
         WITNESS,
-        40.0,
+        17.0,
         CommandSummary::DismissQuestion(QuestionId(0)),
     );
+    records.assert_violation("poll_tally", "did not continue");
+}
+
+#[test]
+fn witness_owes_the_entries_of_a_seminar_that_continues() {
+    let mut records = ACTIVE_RUN.clone();
+    let logs = records.stations.iter_mut();
+    for record in logs
+        .filter(|(id, _)| **id == SUCCESSOR)
+        .flat_map(|(_, log)| log)
+    {
+        if let StationEvent::State(state) = &mut record.event {
+            state.questions = Default::default();
+        }
+    }
     records.assert_violation("poll_tally", "which station 3 had had since");
 }
 
@@ -121,7 +132,7 @@ fn repeat_event(is_selected: impl Fn(&StationEvent) -> bool) -> Records {
 
 #[test]
 fn older_poll_or_dismissed_question_must_not_return() {
-    repeat_event(|event| matches!(event, StationEvent::Seminar(_)))
+    repeat_event(|event| matches!(event, StationEvent::Seminar(shown) if shown.poll.is_some()))
         .assert_violation("poll_tally", "returned to an older poll");
     repeat_event(
         |event| matches!(event, StationEvent::State(state) if !state.questions.is_empty()),
@@ -157,5 +168,5 @@ fn end_that_is_never_shown_removes_a_poll_only_if_the_user_commanded_it() {
             }
         )
     });
-    records.assert_violation("poll_tally", "lacked an answer");
+    records.assert_violation("poll_tally", "without a user's command");
 }

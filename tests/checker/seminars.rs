@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use lectern_trace::*;
+use lectern_types::SeminarId;
 use lectern_wire::PacketKind;
 
 use crate::ideal_run::build_packet;
@@ -53,12 +54,49 @@ fn repeat_reply(records: &mut Records, station: StationIndex, time_s: Micros) {
     records.add_station_event(station, time_s * SECOND, event);
 }
 
+/// Applies `change` to what `station` shows of its seminar from `time_s` on.
+fn change_seminar(
+    records: &mut Records,
+    station: StationIndex,
+    time_s: Micros,
+    change: impl Fn(&mut SeminarSummary),
+) {
+    let logs = records.stations.iter_mut();
+    let logs = logs.filter(|(id, _)| **id == station);
+    let mut last_event = None;
+    for record in logs.flat_map(|(_, log)| log) {
+        if let StationEvent::Seminar(shown) = &mut record.event {
+            match record.time < time_s * SECOND {
+                true => last_event = Some(shown.clone()),
+                false => change(shown),
+            }
+        }
+    }
+    let mut shown = last_event.unwrap();
+    change(&mut shown);
+    records.add_station_event(station, time_s * SECOND, StationEvent::Seminar(shown));
+}
+
+/// Makes the successor present the first seminar from `time_s` on.
+fn continue_first_seminar(records: &mut Records, time_s: Micros) {
+    let first_id = records
+        .get_log(0)
+        .iter()
+        .find_map(|record| match &record.event {
+            StationEvent::Seminar(shown) => shown.id,
+            _ => None,
+        });
+    change_seminar(records, SUCCESSOR, time_s, |shown| {
+        (shown.id, shown.draft_id, shown.ended_id) = (first_id, None, None)
+    });
+}
+
 #[test]
 fn successor_and_listener_must_keep_the_reply_the_title_and_the_poll() {
     for (station, subject) in [(SUCCESSOR, ") lacked"), (LISTENER, "station 3 lacked")] {
         let mut records = CRASH_RUN.clone();
         records.add_station_event(station, 35 * SECOND, StationEvent::Replies(Box::default()));
-        records.add_station_event(station, 35 * SECOND, StationEvent::Seminar(Box::default()));
+        change_seminar(&mut records, station, 35, |shown| shown.poll = None);
         for object in ["the reply", "the title", "the poll"] {
             records.assert_violation("poll_tally", &format!("{subject} {object}"));
         }
@@ -66,7 +104,7 @@ fn successor_and_listener_must_keep_the_reply_the_title_and_the_poll() {
 }
 
 #[test]
-fn reply_must_stay_absent_after_a_command_or_a_timer_has_ended_its_seminar() {
+fn reply_must_not_enter_the_next_seminar() {
     let release = r#"{ at_s = 22, stations = 0, action = "release_floor" },"#;
     for (end, role_time_s) in [
         (
@@ -81,21 +119,39 @@ fn reply_must_stay_absent_after_a_command_or_a_timer_has_ended_its_seminar() {
             let mut records = control.clone();
             repeat_reply(&mut records, station, 90);
             records.assert_violation("poll_tally", &format!("{subject} the reply"));
-            records.assert_violation("poll_tally", "of the seminar that had ended");
+            records.assert_violation("poll_tally", "of another");
         }
     }
 }
 
 #[test]
-fn witness_owes_a_removal_to_a_presenter_that_missed_the_end() {
+fn witness_owes_the_end_to_a_presenter_that_missed_the_end() {
     let events = r#"
         { at_s = 18, stations = 2, action = "cut", duration_s = 8 },
         { at_s = 20, stations = 0, action = "end_seminar" },
         { at_s = 22, stations = 0, action = "release_floor" },"#;
     let mut records =
         Records::simulate_control(&build_scenario(90, &(build_role_events(27) + events)));
-    repeat_reply(&mut records, SUCCESSOR, 55);
-    records.assert_violation("poll_tally", "whose removal station 0 had had");
+    continue_first_seminar(&mut records, 27);
+    records.assert_violation("poll_tally", "a seminar whose end station 0 had had");
+}
+
+#[test]
+fn presenter_must_not_continue_a_seminar_that_it_heard_time_out() {
+    let events =
+        build_role_events(75) + r#"{ at_s = 22, stations = 0, action = "release_floor" },"#;
+    let mut records = Records::simulate_control(&build_scenario(120, &events));
+    continue_first_seminar(&mut records, 75);
+    records.assert_violation("poll_tally", "continued a seminar that had timed out");
+}
+
+#[test]
+fn successor_must_continue_a_seminar_that_it_heard_running() {
+    let mut records = CRASH_RUN.clone();
+    change_seminar(&mut records, SUCCESSOR, 21, |shown| {
+        shown.id = Some(SeminarId(1))
+    });
+    records.assert_violation("poll_tally", "did not continue the running seminar");
 }
 
 #[test]
@@ -121,7 +177,7 @@ fn remove_questions(records: &mut Records, time_s: Micros) {
 }
 
 #[test]
-fn timeout_excuses_an_undelivered_question_only_until_its_presenter_is_heard_again() {
+fn undelivered_question_is_owed_after_an_outage_of_any_length() {
     let mut records = Records::simulate_control(
         r#"
         duration_s = 1020
@@ -175,19 +231,8 @@ fn simulate_cut(cut_s: u32) -> Records {
 }
 
 #[test]
-fn timeout_in_an_outage_excuses_a_reply_and_no_delivered_question() {
-    assert_only_questions_are_owed(&simulate_cut(950));
-}
-
-fn assert_only_questions_are_owed(records: &Records) {
-    records.assert_violation("poll_tally", "lacked the question");
-    for violation in records.build_report().violations {
-        assert!(
-            violation.message.contains("lacked the question"),
-            "{violation:?}"
-        );
-        assert!(violation.message.contains("for ended"), "{violation:?}");
-    }
+fn presenter_may_start_a_seminar_after_an_outage_as_long_as_the_timeout() {
+    simulate_cut(950).assert_passes();
 }
 
 #[test]
@@ -217,9 +262,9 @@ fn simulate_cut_after_release(cut_time_s: u32, end_time_s: u32) -> Records {
 }
 
 #[test]
-fn outage_of_45_s_excuses_a_reply_only_after_a_release_that_the_station_heard() {
-    assert_only_questions_are_owed(&simulate_cut_after_release(24, 80));
-    for (cut_time_s, end_time_s) in [(24, 62), (20, 80)] {
+fn outage_of_45_s_starts_a_seminar_only_after_a_release_that_the_station_heard() {
+    simulate_cut_after_release(24, 80).assert_passes();
+    for (cut_time_s, end_time_s) in [(24, 60), (20, 80)] {
         let mut records = simulate_cut_after_release(cut_time_s, end_time_s);
         records.assert_passes();
         let time = Micros::from(end_time_s + 15) * SECOND;

@@ -131,14 +131,13 @@ fn shutdown_stores_a_removal_that_the_station_has_just_shown() {
             .success()
     );
     drop(presenter);
-    assert_eq!(
-        network
-            .start_station(0, OPTIONS)
-            .get_state()
-            .questions
-            .len(),
-        1
-    );
+    let campus = network.start_station(0, &format!("{OPTIONS} --audio-input generated"));
+    campus.acquire_floor();
+    campus.send_command("POST", "/api/presenter", json!({}));
+    let questions = wait_until("the campus presents its queue", RECOVERY_TIMEOUT, || {
+        Some(campus.get_state().questions).filter(|questions| !questions.is_empty())
+    });
+    assert_eq!(questions.len(), 1);
 }
 
 #[test]

@@ -187,6 +187,10 @@ export function explainEmptyStage(session, speaker) {
         "The seminar returns here by itself.",
     ];
   }
+  if (session.state.seminar_id !== null && !session.state.seminar_on_air && session.speakers.length === 0) {
+    const text = "Nobody is on air, or no signal reaches this station. It goes on here when a speaker returns.";
+    return ["The seminar is off air", own.can_transmit ? `${text} To speak, request the floor.` : text];
+  }
   return [
     "No seminar is being received",
     `Nobody is on air, or no signal reaches this station. A seminar appears here by itself.${invitation}`,

@@ -25,6 +25,7 @@ import { LessonStatus } from "./recordings/lesson-status.js";
 import { RecordingsPanel } from "./recordings/recordings-panel.js";
 import { RepairPrompts } from "./recordings/repair-prompts.js";
 import { ChairTools } from "./seminar/chair-tools.js";
+import { SeminarChoice } from "./seminar/seminar-choice.js";
 import { SessionPanel } from "./seminar/session-panel.js";
 import { Session } from "./session.js";
 import { Announcements } from "./shell/announcements.js";
@@ -73,6 +74,7 @@ function startViews(session) {
     new QuestionsPanel(session, classroom),
     new PollPanel(session),
     new ChairTools(session),
+    new SeminarChoice(session),
     classroom,
     new FilesPanel(app),
     new RecordingsPanel(app),

@@ -275,6 +275,8 @@ interface StationState {
   poll_records: PollRecord[];
   called_question: string | null;
   slot_reserved: boolean;
+  seminar_id: string | null;
+  seminar_on_air: boolean;
   seminar_ended: boolean;
   ending_grants: string[];
   /** Only in the students' state, whose `own` describes the student and not the campus. */

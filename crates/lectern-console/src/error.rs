@@ -102,6 +102,7 @@ impl From<StationError> for ApiError {
             StationError::Command(
                 CommandError::NoSuchQuestion
                 | CommandError::NoSuchPoll
+                | CommandError::NoSuchSeminar
                 | CommandError::NoSuchCountdown,
             )
             | StationError::NotFound(_) => StatusCode::NOT_FOUND,

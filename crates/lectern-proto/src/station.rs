@@ -22,7 +22,7 @@ use lectern_types::{
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit, WaitReason,
 };
 use lectern_wire::control::{
-    ShortGrantBody, is_ending_release, is_outside_arbitration, is_release, is_user_release,
+    ShortGrantBody, is_outside_arbitration, is_release, is_user_release, read_released_end,
 };
 use lectern_wire::lesson::literal::find_release_literals;
 use lectern_wire::state::StateBody;
@@ -131,6 +131,7 @@ impl Station {
         let mut rng = ChaCha20Rng::from_seed(seed);
         self.floor.reseed_generator(rng.random());
         self.short_grants.reseed_generator(rng.random());
+        self.state.reseed_generator(rng.random());
         self.key_rng = rng;
     }
 
@@ -211,6 +212,7 @@ impl Station {
                 self.defer_presenter_request(now, true);
             }
             Command::RequestPresenter => self.floor.request_presenter(now),
+            Command::ChooseSeminar(choice) => self.state.choose_seminar(choice)?,
             Command::ReleasePresenter => {
                 self.defer_presenter_request(now, false);
                 self.floor.release_presenter(now);
@@ -223,7 +225,7 @@ impl Station {
             Command::SetPointer { position, scene } => {
                 let scene = scene.unwrap_or(self.get_scene());
                 self.state
-                    .set_pointer(now, position.map(|position| Pointer { position, scene }))?;
+                    .set_pointer(position.map(|position| Pointer { position, scene }))?;
             }
             Command::SetFocus { areas, scene } => {
                 self.state
@@ -302,7 +304,7 @@ impl Station {
         self.floor
             .set_max_announcement_rate(self.state.get_announcement_rate_bps());
         self.floor
-            .set_seminar_id(self.state.get_announced_seminar_id());
+            .set_seminar_id(self.state.get_described_seminar_id());
         let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
         self.update_own_turn(now);
@@ -457,8 +459,8 @@ impl Station {
         if is_release(header.kind, body) {
             (self.lesson).add_literals(now, header.grant, find_release_literals(body)?)?;
         }
-        if is_ending_release(header.kind, body) {
-            self.state.handle_ending_release(now, header.grant);
+        if let Some(end) = read_released_end(header.kind, body)? {
+            self.state.handle_ending_release(now, header.grant, end);
         }
         if is_user_release(header.kind, body) {
             self.state.handle_user_release(now, header.grant);
@@ -590,7 +592,6 @@ impl Station {
         }
         self.floor.set_policy(now, self.state.get_floor_policy());
         if let Some(view) = self.state.poll_view() {
-            self.update_submission_bodies(now);
             self.lesson.handle_view(now, &view);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
@@ -616,6 +617,8 @@ impl Station {
             self.end_kept_turn(now);
         }
         self.monitor.record_floor_view(now, &view);
+        self.state
+            .set_described_seminars(self.floor.list_seminar_ids());
         self.state.handle_floor_view(now, view.clone());
         self.short_grants.handle_floor_view(now, &view);
         self.floor_view = view;

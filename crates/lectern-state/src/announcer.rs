@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, SeminarId};
 use lectern_wire::PACKET_OVERHEAD_BYTES;
-use lectern_wire::state::{Item, StateBody, Summary};
+use lectern_wire::state::{Item, ItemKind, StateBody, Summary, Version};
 
 use crate::budget::get_send_duration;
 use crate::carousel::Carousel;
@@ -52,6 +52,22 @@ impl Announcer {
         }
     }
 
+    /// Names the seminar `id`. No item of another seminar stays, so that no version spans two.
+    pub(crate) fn set_seminar_id(&mut self, id: Option<SeminarId>) {
+        if self.announcement.summary.seminar_id == id {
+            return;
+        }
+        for kind in ItemKind::ALL
+            .into_iter()
+            .filter(|kind| kind.belongs_to_seminar())
+        {
+            self.carousel.remove_item(kind);
+            self.announcement.summary.has_item[kind as usize] = false;
+            self.announcement.items[kind as usize] = None;
+        }
+        self.update_summary(|summary| summary.seminar_id = id);
+    }
+
     /// Announces a new version of every one of `items`, unless all of them are unchanged.
     pub(crate) fn set_items<const N: usize>(&mut self, now: LocalTime, items: [Item; N]) {
         let is_unchanged = |item: &Item| {
@@ -75,11 +91,16 @@ impl Announcer {
         symbol_time.fold(self.get_summary_due_time(), LocalTime::min)
     }
 
-    pub(crate) fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+    /// `clock` is the reading of the named seminar's clock at `now`.
+    pub(crate) fn poll_body(&mut self, now: LocalTime, clock: Version) -> Option<Vec<u8>> {
         if now >= self.get_summary_due_time() {
             self.last_summary_time = now;
             self.pending_fast_summary_count = self.pending_fast_summary_count.saturating_sub(1);
-            let body = StateBody::Summary(self.announcement.summary).to_bytes();
+            let body = StateBody::Summary(Summary {
+                clock,
+                ..self.announcement.summary
+            })
+            .to_bytes();
             self.last_summary_bytes = body.len();
             self.carousel.record_packet(now, body.len());
             return Some(body);

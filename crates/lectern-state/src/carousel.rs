@@ -13,11 +13,11 @@ const MIN_SUMMARY_RATE_BPS: u64 = 6_000;
 /// The rates to which a long cycle is stretched, unless that would exceed the cycle's deadline.
 const RECTANGLE_RATE_BPS: u64 = 16_000;
 const COLD_RATE_BPS: u64 = 60_000;
-/// The rate at which the answers and the replies each repeat, as far as the other items leave it.
+/// The rate at which the acknowledgements and the replies each repeat, as far as the other items leave it.
 const BACKGROUND_RATE_BPS: u64 = 32_000;
-/// The reserved cycle of the answers and of the replies. An answer is acknowledged within 25 s.
+/// The reserved cycle of the acknowledgements and of the replies. An answer is acknowledged within 25 s.
 const BACKGROUND_DEADLINE: Duration = Duration::from_secs(18);
-/// The cycle of the answers during a first transfer. Counting 150 of them takes up to 13 s of the 25.
+/// The cycle of the acknowledgements during a first transfer. Counting 150 of them takes up to 13 s of the 25.
 const ANSWER_TRANSFER_DEADLINE: Duration = Duration::from_secs(9);
 /// The least rate that each of them reserves, which shortens the cycle of a short list.
 const MIN_BACKGROUND_RATE_BPS: u64 = 600;
@@ -41,19 +41,19 @@ fn get_rate_bps(byte_count: usize, duration: Duration) -> u64 {
 /// Returns the bytes of `item` that extend the limit of `state_sync`.
 fn count_text_bytes(item: &Item) -> usize {
     match item {
-        Item::Rectangles(..)
-        | Item::Poll(_)
-        | Item::Answers(_)
-        | Item::PollSubmission(_)
-        | Item::PollOffer(_)
-        | Item::ReplyChanges(_)
-        | Item::TitleOffer(_)
-        | Item::Replies(_) => 0,
+        Item::Rectangles(..) | Item::Acknowledgements(_) | Item::Replies(_) => 0,
         Item::Labels(labels) => labels.iter().map(String::len).sum(),
-        Item::Description(text) | Item::Title(text) => text.len(),
-        Item::Queue(list) | Item::Submissions(list) => {
-            let questions = list.questions.iter();
-            questions.map(|question| question.text.len()).sum()
+        Item::Description(text) => text.len(),
+        // The title is the first line of a description, which already counts if it is the holder's.
+        Item::TitleAndPoll(_) => 0,
+        Item::Queue(queue) => queue
+            .questions
+            .iter()
+            .map(|listed| listed.value.text.len())
+            .sum(),
+        Item::Submission(submission) => {
+            let questions = submission.questions.iter();
+            questions.map(|question| question.value.text.len()).sum()
         }
     }
 }
@@ -123,10 +123,10 @@ impl Entry {
     /// Returns what a background item reserves of `item_rate_bps`. Both together leave half of it.
     fn get_background_rate_bps(&self, item_rate_bps: u64) -> u64 {
         let (max_rate_bps, deadline) = match self.encoder.item().kind() {
-            ItemKind::Answers if self.is_in_first_transfer() => {
+            ItemKind::Acknowledgements if self.is_in_first_transfer() => {
                 (item_rate_bps / 3, ANSWER_TRANSFER_DEADLINE)
             }
-            ItemKind::Answers => (item_rate_bps / 3, BACKGROUND_DEADLINE),
+            ItemKind::Acknowledgements => (item_rate_bps / 3, BACKGROUND_DEADLINE),
             ItemKind::Replies => (item_rate_bps / 6, BACKGROUND_DEADLINE),
             _ => return 0,
         };
@@ -140,7 +140,7 @@ impl Entry {
     fn get_class(&self) -> Class {
         match self.encoder.item().kind() {
             ItemKind::Rectangles => Class::Rectangles,
-            ItemKind::Answers | ItemKind::Replies => Class::Background,
+            ItemKind::Acknowledgements | ItemKind::Replies => Class::Background,
             _ => Class::Cold,
         }
     }
@@ -194,14 +194,13 @@ impl Carousel {
 
     /// Replaces the value of an item. An empty item is not sent.
     pub(crate) fn set_item(&mut self, now: LocalTime, item: &Item) {
-        let version = &mut self.versions[item.kind() as usize];
+        if item.is_empty() {
+            return self.remove_item(item.kind());
+        }
+        let version = self.versions[item.kind() as usize];
         let is_same_kind = |entry: &Entry| entry.encoder.item().kind() == item.kind();
         match self.entries.iter().position(is_same_kind) {
-            Some(index) if item.is_empty() => {
-                *version = self.entries.remove(index).encoder.version()
-            }
             Some(index) => self.entries[index].set_item(now, item.clone(), self.cold_slack),
-            None if item.is_empty() => {}
             None => self.entries.push(Entry {
                 encoder: ItemEncoder::new(
                     item.clone(),
@@ -214,6 +213,13 @@ impl Carousel {
                 is_early_replacement: false,
                 deferred_item: None,
             }),
+        }
+        self.reserve_rates();
+    }
+
+    pub(crate) fn remove_item(&mut self, kind: ItemKind) {
+        for entry in (self.entries).extract_if(.., |entry| entry.encoder.item().kind() == kind) {
+            self.versions[kind as usize] = entry.encoder.version();
         }
         self.reserve_rates();
     }
@@ -361,7 +367,7 @@ impl Carousel {
 #[cfg(test)]
 mod tests {
     use lectern_types::{Question, QuestionId, Rectangle, SceneId};
-    use lectern_wire::state::QuestionList;
+    use lectern_wire::state::{Queue, Register, Version};
 
     use super::*;
 
@@ -382,9 +388,16 @@ mod tests {
             Item::Rectangles(SceneId(0), vec![Rectangle::default(); 256].into()),
             Item::Labels(vec!["l".repeat(label_bytes); 256].into()),
             Item::Description("d".repeat(text_bytes).into()),
-            Item::Queue(QuestionList {
-                questions: vec![question; question_count].into(),
-                dismissed_ids: vec![QuestionId(1); 150].into(),
+            Item::Queue(Queue {
+                questions: vec![
+                    Register {
+                        version: Version(1 << 20),
+                        value: question.into()
+                    };
+                    question_count
+                ]
+                .into(),
+                removed_ids: vec![QuestionId(1); 150].into(),
             }),
         ] {
             carousel.set_item(now, &item);

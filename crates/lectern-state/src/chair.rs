@@ -1,4 +1,4 @@
-//! The presenter's call, its requests to speakers, the reserved slot and the end of the seminar.
+//! The presenter's call and its requests to speakers, which end with its role.
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
@@ -13,12 +13,10 @@ pub(crate) type Reports = [Option<(GrantId, SpeakerReport)>; SLOT_COUNT];
 /// The newest request to each slot's holder, with the status that the holder reported.
 pub(crate) type Countdowns = [Option<(GrantId, Countdown)>; SLOT_COUNT];
 
-/// What this station decides as the presenter. Only the reserved slot outlasts the role.
+/// What this station decides as the presenter.
 #[derive(Debug, Default)]
 pub(crate) struct Chair {
     pub directives: Directives,
-    /// Whether the user has set or cancelled the reservation since the start, so that no disk overrides it.
-    pub is_reservation_entered: bool,
     next_id: u32,
     pub countdowns: Countdowns,
 }
@@ -33,10 +31,7 @@ impl Chair {
 
     pub(crate) fn handle_role_loss(&mut self) {
         self.countdowns = Default::default();
-        self.directives = Directives {
-            is_slot_reserved: self.directives.is_slot_reserved,
-            ..Default::default()
-        };
+        self.directives = Directives::default();
     }
 
     /// Replaces the request to the holder of `grant`. Repeating an open request changes nothing.

@@ -1,17 +1,18 @@
 //! Reassembles the state that one holder announces.
 
 use lectern_fec::BlockDecoder;
-use lectern_types::GrantId;
+use lectern_types::{GrantId, PollId, SeminarId};
 use lectern_wire::ParseError;
 use lectern_wire::state::{
-    CompactionHint, Item, ItemKind, ItemSymbol, PollOrder, StateBody, Summary,
+    CompactionHint, Item, ItemKind, ItemSymbol, SeminarState, StateBody, Summary, Version,
 };
 
 /// The state of one holder.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Announcement {
+    /// The summary without its clock, which changes in each of them.
     pub summary: Summary,
-    /// The newest whole version of each non-empty item, by [`ItemKind`].
+    /// The newest whole version of each non-empty item, by [`ItemKind`]. None is of another seminar than the summary.
     pub items: [Option<Item>; ItemKind::ALL.len()],
     /// Whether the holder opened its poll after the first summary that this process heard of it.
     pub has_heard_opening: bool,
@@ -26,6 +27,23 @@ impl Announcement {
     pub(crate) fn is_item_pending(&self, kind: ItemKind) -> bool {
         self.summary.has_item[kind as usize] && self.get_item(kind).is_none()
     }
+
+    /// Returns the part of the seminar's state that is the item of `kind`, unless that is pending.
+    pub(crate) fn get_state_item(&self, kind: ItemKind) -> Option<SeminarState> {
+        match self.get_item(kind) {
+            Some(Item::TitleAndPoll(state) | Item::Replies(state)) => Some(state.clone()),
+            _ => (!self.is_item_pending(kind)).then(SeminarState::default),
+        }
+    }
+}
+
+/// What a packet changed of a holder's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    None,
+    /// Nothing but the pointer.
+    Pointer,
+    State,
 }
 
 /// The newest version of an item. Its decoder outlives completion, since updates may be appended.
@@ -43,6 +61,8 @@ struct ItemReceiver {
     newest_sequence: u64,
     transfer: Option<Transfer>,
     complete: Option<(u32, Item)>,
+    /// The seminar that the symbols of `complete` named.
+    seminar_id: Option<SeminarId>,
     /// A version and its first bytes, until its next symbol arrives.
     hinted_prefix: Option<(u32, Vec<u8>)>,
 }
@@ -86,10 +106,8 @@ impl ItemReceiver {
             return Ok(false);
         };
         transfer.decoded_bytes = bytes.len();
-        self.complete = Some((
-            symbol.version,
-            Item::parse_with_updates(symbol.kind, &bytes)?,
-        ));
+        self.seminar_id = symbol.seminar_id;
+        self.complete = Some((symbol.version, Item::parse(symbol.kind, &bytes)?));
         Ok(true)
     }
 
@@ -122,8 +140,8 @@ impl ItemReceiver {
 pub(crate) struct Collector {
     pub grant: GrantId,
     summary: Option<(u64, Summary)>,
-    /// The bits of the poll's ID in the first summary.
-    first_poll_id_bits: Option<u32>,
+    /// The poll that the first summary named as opened by the holder.
+    first_poll_id: Option<PollId>,
     receivers: [ItemReceiver; ItemKind::ALL.len()],
     announcement: Option<Announcement>,
 }
@@ -133,7 +151,7 @@ impl Collector {
         Self {
             grant,
             summary: None,
-            first_poll_id_bits: None,
+            first_poll_id: None,
             receivers: Default::default(),
             announcement: None,
         }
@@ -144,90 +162,76 @@ impl Collector {
         self.announcement.as_ref()
     }
 
-    /// Returns whether `body` changed the holder's state.
     pub(crate) fn handle_body(
         &mut self,
         sequence: u64,
         body: StateBody<'_>,
-    ) -> Result<bool, ParseError> {
-        let is_changed = match body {
+    ) -> Result<Change, ParseError> {
+        let change = match body {
             StateBody::Summary(summary) => self.handle_summary(sequence, summary),
             StateBody::CompactionHint(hint) => {
                 self.receivers[ItemKind::Queue as usize].handle_hint(hint);
-                false
+                Change::None
             }
             StateBody::Symbol(symbol) => {
-                self.receivers[symbol.kind as usize].handle_symbol(sequence, &symbol)?
+                match self.receivers[symbol.kind as usize].handle_symbol(sequence, &symbol)? {
+                    true => Change::State,
+                    false => Change::None,
+                }
             }
         };
-        if is_changed {
-            self.announcement = self
-                .summary
-                .map(|(_, summary)| self.build_announcement(summary));
+        if change != Change::None {
+            self.announcement = (self.summary).map(|(_, summary)| self.build_announcement(summary));
         }
-        Ok(is_changed)
+        Ok(change)
     }
 
-    fn handle_summary(&mut self, sequence: u64, summary: Summary) -> bool {
-        if self
-            .summary
-            .is_some_and(|(newest_sequence, _)| sequence < newest_sequence)
-        {
-            return false;
+    fn handle_summary(&mut self, sequence: u64, mut summary: Summary) -> Change {
+        if (self.summary).is_some_and(|(newest_sequence, _)| sequence < newest_sequence) {
+            return Change::None;
         }
-        let old_summary = self
-            .summary
-            .replace((sequence, summary))
-            .map(|(_, old)| old);
-        match old_summary.map(|old| old.seminar_id) {
-            None => self.first_poll_id_bits = get_poll_order(&summary).map(|order| order.id_bits),
-            Some(Some(old_id)) if Some(old_id) != summary.seminar_id => {
-                self.discard_seminar_items(sequence)
+        summary.clock = Version::default();
+        let mut change = match self.summary.replace((sequence, summary)) {
+            Some((_, old)) if old == summary => Change::None,
+            Some((_, old))
+                if summary
+                    == Summary {
+                        pointer: summary.pointer,
+                        ..old
+                    } =>
+            {
+                Change::Pointer
             }
-            Some(_) => {}
-        }
-        let mut is_changed = old_summary != Some(summary);
+            Some(_) => Change::State,
+            None => {
+                self.first_poll_id = summary.directives.exclusive_poll_id;
+                Change::State
+            }
+        };
         for (receiver, has_item) in self.receivers.iter_mut().zip(summary.has_item) {
-            is_changed |= !has_item && receiver.handle_absence(sequence);
-        }
-        is_changed
-    }
-
-    /// Discards the items that may belong to the seminar before the summary with `sequence`.
-    fn discard_seminar_items(&mut self, sequence: u64) {
-        for kind in ItemKind::ALL
-            .into_iter()
-            .filter(|kind| kind.belongs_to_seminar())
-        {
-            let receiver = &mut self.receivers[kind as usize];
-            // A version whose symbol overtook that summary is the new seminar's.
-            let version = receiver.transfer.as_ref().map(|transfer| transfer.version);
-            if !receiver.handle_absence(sequence) && receiver.get_complete_version() != version {
-                receiver.complete = None;
+            if !has_item && receiver.handle_absence(sequence) {
+                change = Change::State;
             }
         }
+        change
     }
 
     fn build_announcement(&self, summary: Summary) -> Announcement {
-        let mut items = self
-            .receivers
-            .each_ref()
-            .map(|receiver| Some(receiver.complete.as_ref()?.1.clone()));
+        let mut items = ItemKind::ALL.map(|kind| {
+            let receiver = &self.receivers[kind as usize];
+            let is_current =
+                !kind.belongs_to_seminar() || receiver.seminar_id == summary.seminar_id;
+            Some(receiver.complete.as_ref().filter(|_| is_current)?.1.clone())
+        });
         let get_version = |kind: ItemKind| self.receivers[kind as usize].get_complete_version();
         if get_version(ItemKind::Labels) != get_version(ItemKind::Rectangles) {
             items[ItemKind::Labels as usize] = None;
         }
-        let has_heard_opening = get_poll_order(&summary).is_some_and(|order| {
-            order.is_opened_by_presenter && self.first_poll_id_bits != Some(order.id_bits)
-        });
+        let poll_id = summary.directives.exclusive_poll_id;
         Announcement {
             summary,
             items,
-            has_heard_opening,
+            has_heard_opening: poll_id.is_some() && poll_id != self.first_poll_id,
         }
     }
-}
-
-fn get_poll_order(summary: &Summary) -> Option<PollOrder> {
-    summary.directives.order?.poll
 }

@@ -216,7 +216,7 @@ impl ItemEncoder {
     fn accepts_updates(&self) -> bool {
         matches!(
             self.item,
-            Item::Queue(_) | Item::Submissions(_) | Item::Answers(_)
+            Item::Queue(_) | Item::Submission(_) | Item::Acknowledgements(_)
         ) && self.get_source_count() > 1
     }
 

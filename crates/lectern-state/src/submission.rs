@@ -1,107 +1,132 @@
-//! A station's submissions as self-contained bodies, which need no lasting grant.
+//! Finds what a presenter lacks, and packs it into submissions that each fit one short grant.
 
-use std::iter::Peekable;
+use lectern_types::limits::{MAX_ANSWER_COUNT, MAX_QUESTION_COUNT};
+use lectern_types::{QuestionId, StationId};
+use lectern_wire::state::{Acknowledgements, Queue, QueueEntry, SeminarState, Submission};
 
-use lectern_types::Question;
-use lectern_wire::state::{Item, ItemKind, QuestionList, SeminarTag};
-use lectern_wire::{ParseError, Reader};
+use crate::seminar::entries::{
+    build_announced_poll_part, build_answers_part, build_questions_part, build_replies_part,
+    build_title_part, find_current_poll, find_shown_poll, list_newest_replies, list_open_questions,
+};
+use crate::seminar::merge_state;
 
-/// The bytes of questions, of withdrawn IDs or of answers in one body.
-pub(crate) const MAX_LIST_BYTES: usize = 1000;
-/// In the first byte of a body, beside the item kind, if a [`SeminarTag`] follows.
-const TAG_FLAG: u8 = 0x80;
-/// In the same byte, if the rank that the seminar had under an earlier presenter follows the tag.
-const RANK_FLAG: u8 = 0x40;
-const MAX_BODY_BYTES: usize = 1100;
+/// The length to which parts are packed into one body. A single part may be longer, by under 120 bytes.
+pub(crate) const MAX_PACKED_BYTES: usize = 1000;
 
-/// Takes the next `entries` whose sizes add up to at most `max_bytes`.
-pub(crate) fn take_bytes<'a, T>(
-    entries: &mut Peekable<impl Iterator<Item = &'a T>>,
-    max_bytes: usize,
-    count_bytes: impl Fn(&T) -> usize,
-) -> Vec<&'a T> {
-    let mut byte_count = 0;
-    let take_entry = || {
-        entries.next_if(|entry| {
-            byte_count += count_bytes(entry);
-            byte_count <= max_bytes
-        })
-    };
-    std::iter::from_fn(take_entry).collect()
+/// The items of the present presenter, each `None` until it has arrived.
+#[derive(Debug, Default)]
+pub(crate) struct AnnouncedItems<'a> {
+    pub queue: Option<&'a Queue>,
+    pub title_and_poll: Option<SeminarState>,
+    pub replies: Option<SeminarState>,
+    pub acknowledgements: Option<&'a Acknowledgements>,
 }
 
-/// Splits `questions` into items that each fit one body.
-pub(crate) fn split_questions<'a>(
-    questions: impl Iterator<Item = &'a Question>,
-) -> impl Iterator<Item = Item> {
-    let mut questions = questions.peekable();
-    std::iter::from_fn(move || {
-        questions.peek()?;
-        let chunk = take_bytes(&mut questions, MAX_LIST_BYTES, |question| {
-            12 + question.asker.len() + question.text.len()
+/// Lists the parts of `state` that `announced` lacks, one for each entry and the most urgent first.
+///
+/// The questions `own_ids` are sent separately. The answers start at `station_id`, so that stations that
+/// return answers at the same time return different ones.
+pub(crate) fn list_missing_parts(
+    state: &SeminarState,
+    announced: &AnnouncedItems<'_>,
+    own_ids: &[QuestionId],
+    station_id: StationId,
+) -> Vec<SeminarState> {
+    let mut parts = Vec::new();
+    if let Some(other) = &announced.title_and_poll {
+        parts.extend(find_missing_poll(state, other));
+        let [title, other_title] =
+            [state, other].map(|state| state.title.as_ref().map_or("", |title| &title.value));
+        parts.extend((title != other_title).then(|| build_title_part(state.title.clone())));
+    }
+    if let Some(queue) = announced.queue {
+        let entries = list_missing_entries(state, queue, own_ids).into_iter();
+        parts.extend(entries.map(|entry| build_questions_part([entry])));
+    }
+    if let Some(other) = &announced.replies {
+        let replies = list_newest_replies(state).into_iter().rev();
+        let replies = replies
+            .filter(|reply| other.replies.get(&reply.value.question.id.get_key()) != Some(reply));
+        parts.extend(replies.map(|reply| build_replies_part([reply.clone()])));
+    }
+    if let Some(((id, poll), list)) = find_shown_poll(state).zip(announced.acknowledgements) {
+        let answers = (poll.answers.range(station_id..)).chain(poll.answers.range(..station_id));
+        let answers = answers.filter(|(station_id, answer)| match list.versions.get(station_id) {
+            Some(&version) => version < answer.version,
+            None => list.versions.len() < MAX_ANSWER_COUNT,
         });
-        Some(Item::Submissions(QuestionList {
-            questions: chunk.into_iter().cloned().collect(),
-            ..Default::default()
-        }))
+        let answers = answers.map(|(&station_id, answer)| (station_id, answer.clone()));
+        parts.extend(answers.map(|answer| build_answers_part(id, [answer])));
+    }
+    parts
+}
+
+/// Returns the current poll if the presenter with `other` shows another poll, or an earlier phase of it.
+fn find_missing_poll(state: &SeminarState, other: &SeminarState) -> Option<SeminarState> {
+    let [shown, other_shown] =
+        [state, other].map(|state| find_shown_poll(state).map(|(id, poll)| (id, poll.phase)));
+    let (id, poll) = find_current_poll(state).filter(|_| shown != other_shown)?;
+    Some(build_announced_poll_part(id, poll))
+}
+
+/// Lists the removals and undos of questions that `queue` lists, and the questions that it lacks and has room for.
+fn list_missing_entries(
+    state: &SeminarState,
+    queue: &Queue,
+    own_ids: &[QuestionId],
+) -> Vec<QueueEntry> {
+    let listed_keys = queue
+        .questions
+        .iter()
+        .map(|listed| listed.value.id.get_key());
+    let mut listed_keys = Vec::from_iter(listed_keys);
+    listed_keys.sort();
+    let removals = queue.questions.iter().filter_map(|listed| {
+        let entry = state.questions.get(&listed.value.id.get_key())?;
+        (matches!(entry, QueueEntry::Removed(_)) || entry.get_id() != listed.value.id)
+            .then_some(entry)
+    });
+    let questions = list_open_questions(state).into_iter().filter(|question| {
+        let id = question.value.id;
+        listed_keys.binary_search(&id.get_key()).is_err()
+            && own_ids.iter().all(|own_id| !own_id.is_same_question(id))
+    });
+    let vacancy_count = MAX_QUESTION_COUNT.saturating_sub(queue.questions.len());
+    let questions = questions.take(vacancy_count).cloned().map(QueueEntry::Open);
+    removals.cloned().chain(questions).collect()
+}
+
+pub(crate) fn build_state_submission(state: SeminarState) -> Submission {
+    Submission {
+        state,
+        ..Default::default()
+    }
+}
+
+/// Adds the content of `other` to `submission`.
+pub(crate) fn extend_submission(submission: &mut Submission, other: &Submission) {
+    submission.questions.extend_from_slice(&other.questions);
+    submission.ballot = submission.ballot.take().or(other.ballot.clone());
+    submission.offer = submission.offer.or(other.offer);
+    merge_state(&mut submission.state, &other.state);
+}
+
+/// Joins consecutive `parts` for as long as they fit [`MAX_PACKED_BYTES`].
+pub(crate) fn pack_submissions(
+    parts: impl IntoIterator<Item = Submission>,
+) -> impl Iterator<Item = Submission> {
+    let mut parts = parts.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut packed = parts.next()?;
+        while let Some(part) = parts.peek() {
+            let mut extended = packed.clone();
+            extend_submission(&mut extended, part);
+            if extended.count_bytes() > MAX_PACKED_BYTES {
+                break;
+            }
+            packed = extended;
+            parts.next();
+        }
+        Some(packed)
     })
-}
-
-/// Splits `item` into items that each fit one body.
-pub(crate) fn split_submission(item: Item) -> Vec<Item> {
-    match item {
-        Item::Submissions(list) => {
-            let dismissals = list.dismissed_ids.chunks(MAX_LIST_BYTES / 8).map(|ids| {
-                Item::Submissions(QuestionList {
-                    dismissed_ids: ids.into(),
-                    ..Default::default()
-                })
-            });
-            split_questions(list.questions.iter())
-                .chain(dismissals)
-                .collect()
-        }
-        _ if item.is_empty() => Vec::new(),
-        _ => vec![item],
-    }
-}
-
-/// Returns the body of a split `item`: its kind, `tag`, `rank` if that fits [`MAX_BODY_BYTES`], and its encoding.
-pub(crate) fn encode_submission(tag: Option<SeminarTag>, rank: Option<u32>, item: Item) -> Vec<u8> {
-    let (mut body, encoding) = (vec![item.kind() as u8], item.to_bytes());
-    if let Some(tag) = tag {
-        body[0] |= TAG_FLAG;
-        tag.write(&mut body);
-        if let Some(rank) = rank.filter(|_| body.len() + 4 + encoding.len() <= MAX_BODY_BYTES) {
-            body[0] |= RANK_FLAG;
-            body.extend(rank.to_be_bytes());
-        }
-    }
-    body.extend(encoding);
-    body
-}
-
-/// Returns the arguments of [`encode_submission`].
-pub(crate) fn parse_submission(
-    body: &[u8],
-) -> Result<(Option<SeminarTag>, Option<u32>, Item), ParseError> {
-    let reader = &mut Reader::new(body);
-    let first_byte = reader.read_u8()?;
-    let kind = [
-        ItemKind::Submissions,
-        ItemKind::PollSubmission,
-        ItemKind::PollOffer,
-        ItemKind::ReplyChanges,
-        ItemKind::TitleOffer,
-    ]
-    .into_iter()
-    .find(|&kind| kind as u8 == first_byte & !(TAG_FLAG | RANK_FLAG))
-    .ok_or(ParseError::Unsupported("item kind"))?;
-    let tag = (first_byte & TAG_FLAG != 0).then(|| SeminarTag::read(reader));
-    let rank = (first_byte & RANK_FLAG != 0).then(|| reader.read_u32());
-    Ok((
-        tag.transpose()?,
-        rank.transpose()?,
-        Item::parse(kind, reader.read_remaining())?,
-    ))
 }

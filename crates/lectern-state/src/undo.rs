@@ -1,55 +1,45 @@
-//! The presenter's dismissals, which it can take back.
+//! The presenter's removals of questions, which it can take back.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use lectern_types::limits::MAX_QUESTION_COUNT;
-use lectern_types::{CommandError, Question, QuestionId};
-
-use crate::questions::{Questions, list_ids};
-use crate::validation::check_limit;
+use lectern_types::QuestionId;
+use lectern_wire::state::AdmittedQuestion;
 
 const MAX_UNDO_DEPTH: usize = 20;
 
-/// The IDs of the queue before one dismissal, and the dismissed questions with their indices in it.
-type Dismissal = (Vec<QuestionId>, Vec<(usize, Question)>);
-
-/// The dismissals, oldest first.
+/// The questions of each removal, oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct UndoHistory(VecDeque<Dismissal>);
+pub(crate) struct UndoHistory(VecDeque<Vec<AdmittedQuestion>>);
 
 impl UndoHistory {
-    /// Records that the questions of `queue` that `is_dismissed` selects are about to be dismissed.
-    pub(crate) fn record_dismissal(
-        &mut self,
-        queue: &[Question],
-        is_dismissed: impl Fn(QuestionId) -> bool,
-    ) {
-        let entries = queue.iter().cloned().enumerate();
-        let entries = Vec::from_iter(entries.filter(|(_, question)| is_dismissed(question.id)));
-        if !entries.is_empty() {
-            self.0.push_back((list_ids(queue), entries));
+    pub(crate) fn record_removal(&mut self, questions: Vec<AdmittedQuestion>) {
+        if !questions.is_empty() {
+            self.0.push_back(questions);
             self.0.drain(..self.0.len().saturating_sub(MAX_UNDO_DEPTH));
         }
     }
 
     /// Keeps an undo from restoring the question `id`, which its author has withdrawn.
     pub(crate) fn forget_question(&mut self, id: QuestionId) {
-        self.0.retain_mut(|(_, entries)| {
-            entries.retain(|(_, question)| !question.id.is_same_question(id));
-            !entries.is_empty()
+        self.0.retain_mut(|questions| {
+            questions.retain(|question| !question.value.id.is_same_question(id));
+            !questions.is_empty()
         });
     }
 
-    /// Returns the number of questions that [`Self::undo_dismissal`] would restore.
+    /// Returns the number of questions that [`Self::undo_removal`] would return.
     pub(crate) fn get_question_count(&self) -> usize {
-        self.0.back().map_or(0, |(_, entries)| entries.len())
+        self.0.back().map_or(0, Vec::len)
     }
 
-    pub(crate) fn undo_dismissal(&mut self, questions: &mut Questions) -> Result<(), CommandError> {
-        let question_count = questions.queue().questions.len() + self.get_question_count();
-        check_limit("questions in the queue", question_count, MAX_QUESTION_COUNT)?;
-        let (former_ids, entries) = self.0.pop_back().ok_or(CommandError::NothingToUndo)?;
-        questions.reinsert_questions(&former_ids, entries);
-        Ok(())
+    /// Returns the questions of the newest removal, under new IDs and in their old positions.
+    pub(crate) fn undo_removal(&mut self) -> Option<Vec<AdmittedQuestion>> {
+        let mut questions = self.0.pop_back()?;
+        for question in &mut questions {
+            let id = &mut Arc::make_mut(&mut question.value).id;
+            *id = id.get_restored_id();
+        }
+        Some(questions)
     }
 }

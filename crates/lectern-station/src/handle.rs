@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Command, FloorStatus, FloorView, GrantId, LocalTime, MediaKind, MediaSet, Slot, StateView,
+    Command, FloorStatus, FloorView, GrantId, KnownSeminar, LocalTime, MediaKind, MediaSet, Slot,
+    StateView,
 };
 
 use crate::metrics::render_metrics;
@@ -116,6 +117,14 @@ impl StationHandle {
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
         self.0.lock_driver().get_floor_view(self.get_time())
+    }
+
+    /// Lists the seminars that this station could continue as the presenter, newest first.
+    pub fn list_unended_seminars(&self) -> Vec<KnownSeminar> {
+        self.0
+            .lock_driver()
+            .station
+            .list_unended_seminars(self.get_time())
     }
 
     /// Returns the former presenters that were heard to have ended a seminar, which need not be the own one.

@@ -13,11 +13,6 @@ impl StationHandle {
         })
     }
 
-    /// Has the station store which seminar is on, to which a student's waiting question refers.
-    pub fn keep_seminar(&self) {
-        (self.0).access_driver(|driver| driver.station.keep_seminar(driver.clock.read_time()));
-    }
-
     /// Withdraws that question for its student.
     pub fn withdraw_student_question(&self, id: QuestionId) -> Result<(), StationError> {
         self.0.access_driver(|driver| {

@@ -116,8 +116,6 @@ pub struct ChairView {
     pub called_id: Option<QuestionId>,
     /// What the call and the reserved slot mean for this station's floor request.
     pub floor_policy: FloorPolicy,
-    /// Whether the last presenter that was heard has ended the seminar.
-    pub is_ended: bool,
     /// The state of each slot's holder, by slot index.
     pub speakers: [Option<SpeakerState>; SLOT_COUNT],
     /// This station's newest countdown, which remains after its status is final.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::limits::PLAYOUT_DELAYS_MS;
 use crate::{
-    ChairCommand, CountdownId, FocusArea, MediaSet, Point, PollId, QuestionId, SceneId, Slot,
+    ChairCommand, CountdownId, FocusArea, MediaSet, Point, PollId, QuestionId, SceneId,
+    SeminarChoice, Slot,
 };
 
 /// An action of a station's user.
@@ -16,6 +17,8 @@ pub enum Command {
     ReleaseFloor,
     /// Requests the presenter role. The request waits for a slot and for the role to be free.
     RequestPresenter,
+    /// Sets the seminar that the next presenter role takes if no running one is on air.
+    ChooseSeminar(SeminarChoice),
     /// Releases the presenter role, or cancels the request.
     ReleasePresenter,
     /// Hands the presenter role to the holder of the given slot.
@@ -82,6 +85,9 @@ pub enum CommandError {
     /// No dismissal can be undone.
     #[error("there is no dismissal to undo")]
     NothingToUndo,
+    /// This station knows no seminar with the given ID.
+    #[error("this station knows no seminar with this ID")]
+    NoSuchSeminar,
     /// The presenter has ended the seminar.
     #[error("the seminar has ended")]
     SeminarEnded,

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct PollId(pub u64);
 
 /// What a poll asks for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum PollKind {
     /// A choice between options.
@@ -23,10 +25,13 @@ pub enum PollKind {
 pub const ROLL_CALL_OPTION: &str = "Present";
 
 /// The phases of a poll, in order. A poll never returns to an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum PollPhase {
     /// Answers are counted.
+    #[default]
     Open,
     /// New answers are not counted.
     Closed,
@@ -50,8 +55,6 @@ pub struct Tally {
 pub struct Poll {
     /// The identifier that the presenter drew.
     pub id: PollId,
-    /// The poll that this one replaced.
-    pub previous_id: Option<PollId>,
     /// Whether it is a roll call.
     pub kind: PollKind,
     /// The question, which may be empty.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SLOT_COUNT;
-use crate::{ChairView, GrantId, MediaSet, OwnAnswer, Poll, PollRecord, SceneId};
+use crate::{ChairView, GrantId, MediaSet, OwnAnswer, Poll, PollRecord, SceneId, SeminarStatus};
 
 /// The coordinate of the right or bottom edge of the screen. The left or top edge is 0.
 pub const MAX_COORDINATE: u16 = 4095;
@@ -61,28 +61,42 @@ pub struct Focus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QuestionId(pub u64);
 
+/// What all IDs of one question have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QuestionKey(u64);
+
 impl QuestionId {
     /// The bits above this many count how often the question was restored.
     const ORIGIN_BIT_COUNT: u32 = 48;
+
+    /// Returns the ID of a new question.
+    pub fn from_random_bits(bits: u64) -> Self {
+        Self(Self(bits).get_key().0)
+    }
+
+    /// Returns the part that a question keeps when it is restored.
+    pub fn get_key(self) -> QuestionKey {
+        QuestionKey(self.0 & ((1 << Self::ORIGIN_BIT_COUNT) - 1))
+    }
+
+    /// Returns the highest ID of this question. Its removal is a withdrawal, which no undo outranks.
+    pub fn get_withdrawn_id(self) -> Self {
+        Self(self.0 | u64::MAX << Self::ORIGIN_BIT_COUNT)
+    }
 
     /// Returns the ID under which a dismissed question is restored. A dismissed ID stays dismissed.
     pub fn get_restored_id(self) -> Self {
         Self(self.0.wrapping_add(1 << Self::ORIGIN_BIT_COUNT))
     }
 
-    /// Returns whether this ID results from restoring `earlier_id` once or more.
-    pub fn is_restored_from(self, earlier_id: Self) -> bool {
-        self.is_same_question(earlier_id) && self.0.wrapping_sub(earlier_id.0) as i64 > 0
-    }
-
     /// Returns whether the IDs are equal, or one is the result of restoring the other.
     pub fn is_same_question(self, other: Self) -> bool {
-        (self.0 ^ other.0).trailing_zeros() >= Self::ORIGIN_BIT_COUNT
+        self.get_key() == other.get_key()
     }
 }
 
 /// A typed question or a raised hand.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Question {
     /// The identifier that the asker drew.
     pub id: QuestionId,
@@ -93,7 +107,7 @@ pub struct Question {
 }
 
 /// The presenter's typed reply to a question.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Reply {
     /// The question, which has left the queue.
     pub question: Question,
@@ -137,41 +151,6 @@ pub struct HolderState {
     pub is_presenter_requested: bool,
     /// The newest session description received whole. Its first line is the title.
     pub description: Arc<str>,
-}
-
-/// The random identifier of a seminar. It is never 0, which stands for no seminar on air.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SeminarId(pub u64);
-
-/// The most earlier IDs under which a station remembers one seminar.
-pub const MAX_MERGED_ID_COUNT: usize = 8;
-
-/// Which seminar is on. A seminar ends with its presenter's command, 45 s without a speaker after a
-/// user gave up the presenter role, or 15 minutes without a presenter.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SeminarStatus {
-    /// The number of seminars that ended since this process started. It rises at each end.
-    pub end_count: u32,
-    /// Whether a seminar has ended and no presenter has begun the next one.
-    pub is_over: bool,
-    /// Whether the seminar is shown as ended, so that questions are refused. It lasts until the
-    /// next presenter, or for 15 minutes.
-    pub is_closed: bool,
-    /// The newest seminar, which may be over. `None` before the first presenter, and after 15
-    /// minutes without one.
-    pub id: Option<SeminarId>,
-    /// Earlier IDs of that seminar, as from before a presenter that had lost its disk.
-    pub merged_ids: [Option<SeminarId>; MAX_MERGED_ID_COUNT],
-    /// The newest seminar that a user is known to have ended. Any other end is a timer's guess,
-    /// after which the seminar may turn out to have continued.
-    pub ended_id: Option<SeminarId>,
-}
-
-impl SeminarStatus {
-    /// Returns whether the seminar with `id` is on, so that its entries are shown.
-    pub fn is_running(&self, id: SeminarId) -> bool {
-        !self.is_over && (self.id == Some(id) || self.merged_ids.contains(&Some(id)))
-    }
 }
 
 /// All soft state that one station shows.

@@ -3,17 +3,21 @@
 use std::ops::Range;
 
 use lectern_types::{Question, QuestionId};
-use lectern_wire::state::{Item, ItemKind, QuestionList};
+use lectern_wire::state::{Item, ItemKind, Queue, Register, Version};
 
 fn build_queue(open_ids: Range<u64>, dismissed_ids: Range<u64>) -> Item {
-    let build_question = |id| Question {
-        id: QuestionId(id),
-        asker: "asker".into(),
-        text: format!("question {id}"),
+    let build_question = |id| Register {
+        version: Version(id),
+        value: Question {
+            id: QuestionId(id),
+            asker: "asker".into(),
+            text: format!("question {id}"),
+        }
+        .into(),
     };
-    Item::Queue(QuestionList {
+    Item::Queue(Queue {
         questions: open_ids.map(build_question).collect(),
-        dismissed_ids: dismissed_ids.map(QuestionId).collect(),
+        removed_ids: dismissed_ids.map(QuestionId).collect(),
     })
 }
 
@@ -28,7 +32,7 @@ fn updates_add_and_dismiss_questions_after_any_padding() {
     ] {
         bytes.resize(bytes.len() + padding_bytes, 0);
         bytes.extend(item.encode_update(&newer).unwrap());
-        item = Item::parse_with_updates(ItemKind::Queue, &bytes).unwrap();
+        item = Item::parse(ItemKind::Queue, &bytes).unwrap();
         assert_eq!(item, newer);
     }
 }
@@ -49,6 +53,6 @@ fn invalid_update_is_refused() {
         excess_question.unwrap(),
     ] {
         let bytes = [build_queue(0..150, 0..0).to_bytes(), suffix].concat();
-        assert!(Item::parse_with_updates(ItemKind::Queue, &bytes).is_err());
+        assert!(Item::parse(ItemKind::Queue, &bytes).is_err());
     }
 }

@@ -9,11 +9,20 @@ use lectern_wire::lesson::literal::{LITERAL_BODY_TYPE, Literal};
 use lectern_wire::lesson::record::{AudioFrame, Record, RecordContent};
 use lectern_wire::lesson::repair::{self, Catalog, RepairBody, TurnSummary, WindowLog};
 use lectern_wire::media::*;
-use lectern_wire::state::{Directives, ItemKind, ItemSymbol, SpeakerReport, StateBody, Summary};
+use lectern_wire::state::{
+    Directives, ItemKind, ItemSymbol, Lifecycle, SpeakerReport, StateBody, Summary, Version,
+};
 use lectern_wire::*;
 
 const SUMMARY: Summary = Summary {
     seminar_id: Some(SeminarId(5)),
+    clock: Version(0),
+    lifecycle: Lifecycle {
+        is_confirmed: false,
+        end: None,
+        predecessor: None,
+        origin: None,
+    },
     sources: MediaSet::ALL,
     is_presenter: true,
     is_presenter_requested: false,
@@ -28,23 +37,15 @@ const SUMMARY: Summary = Summary {
         scene: SceneId(2),
     }),
     directives: Directives {
-        order: None,
-        seminar: None,
-        lineage: None,
-        end_time: None,
-        is_title_new: false,
-        poll_opening_time: None,
-        continued_rank: None,
-        title_order: None,
         is_slot_reserved: false,
-        is_ended: false,
-        is_end_repeated: false,
+        exclusive_title_version: None,
+        exclusive_poll_id: None,
+        candidate_id: None,
         called_id: None,
         requests: [None; 4],
     },
     report: SpeakerReport {
         is_role_released: false,
-        released_nonce_bits: None,
         is_idle: false,
         has_ended_seminar: false,
         is_file_only: false,

@@ -18,11 +18,12 @@ use crate::playback::{Playback, Receiver};
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
-    agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability,
-    frame_integrity, late_join, media_continuity, poll_tally, questions, resumption, retention,
-    screen_freshness, seminars, silent_receivers, single_sender, state_sync,
+    agreement, audio_playout, choice, control_budget, file_transfer, floor_progress,
+    floor_stability, frame_integrity, isolation, late_join, media_continuity, poll_tally,
+    questions, resumption, retention, screen_freshness, seminars, silent_receivers, single_sender,
+    state_sync,
 };
-use crate::truth::{GrantIndex, Process, Truth};
+use crate::truth::{GrantIndex, Process, ShownState, Truth};
 use crate::validity::observer_agreement::{self, Observations};
 use crate::validity::{coverage, host_overload, reporting};
 
@@ -123,7 +124,16 @@ fn evaluate_process<'a>(
     questions::check_deliveries(deliveries, &playback, findings);
     poll_tally::check_playback(truth, &playback, findings);
     retention::check_playback(truth, &playback, findings);
-    seminars::check_playback(truth, &playback, findings);
+    if !truth.seminars.turns.is_empty() {
+        let shown = ShownState {
+            questions: &(playback.state)
+                .map_values(&playback.receiver.span, |state| state.questions.clone()),
+            seminar: &playback.seminar,
+            replies: &playback.replies,
+        };
+        seminars::check_playback(truth, &playback, shown, findings);
+        isolation::check_playback(truth, &playback, shown, findings);
+    }
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     evaluation
@@ -207,6 +217,8 @@ impl Evaluation {
         poll_tally::check_run(truth, findings);
         retention::check_run(truth, findings);
         seminars::check_run(truth, findings);
+        isolation::check_run(truth, findings);
+        choice::check_run(truth, findings);
         self.metrics
             .extend(file_transfer::check_run(truth, findings));
         reporting::check_run(truth, findings);

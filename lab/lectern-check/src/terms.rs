@@ -74,6 +74,10 @@ pub fn find_freshness_exemptions(outages: &TimeSet) -> TimeSet {
     &recovering & &outages.offset_bounds(0, FRESHNESS_LIMIT)
 }
 
+/// The longest time between the floor record and the state record of one change of presenter.
+/// A real station reads its clock for each record, and a simulated one gives both the same time.
+pub const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -74,6 +74,10 @@ impl StationClient {
             }
             Command::ReleaseFloor => self.submit_request("DELETE", "/api/floor", Value::Null),
             Command::RequestPresenter => self.submit_request("POST", "/api/presenter", json!({})),
+            &Command::ChooseSeminar(choice) => {
+                let body = json!({ "seminar": lectern_console::api::SeminarChoiceText(choice) });
+                self.submit_request("POST", "/api/presenter", body)
+            }
             Command::ReleasePresenter => {
                 self.submit_request("DELETE", "/api/presenter", Value::Null)
             }

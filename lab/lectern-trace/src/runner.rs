@@ -328,6 +328,7 @@ impl From<&Command> for CommandSummary {
             Command::RequestFloor(media) => Self::RequestFloor(*media),
             Command::ReleaseFloor => Self::ReleaseFloor,
             Command::RequestPresenter => Self::RequestPresenter,
+            Command::ChooseSeminar(_) => Self::OtherChairCommand,
             Command::ReleasePresenter => Self::ReleasePresenter,
             Command::HandOverPresenter(slot) => Self::HandOverPresenter(*slot),
             Command::SetPointer { position, .. } => Self::SetPointer(*position),

@@ -3,6 +3,7 @@
 import { sendCommand } from "../api.js";
 import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
+import { requestPresenter } from "../seminar/seminar-choice.js";
 import {
   applyMissedChoices,
   applyMissedMutes,
@@ -110,7 +111,7 @@ export class FloorRequest {
       if (needsMicrophone) this.#startMicrophone(isPresenter);
       await floorRequest;
     }
-    if (isPresenter) await sendCommand("POST", "presenter");
+    if (isPresenter) await requestPresenter();
   }
 
   /** Repeats the lost request. */

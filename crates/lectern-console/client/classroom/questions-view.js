@@ -4,7 +4,6 @@ import { sendCommand } from "../api.js";
 import { createElement, findElement, renderList, setPressed } from "../dom.js";
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
-import { updatePastIds } from "../questions/past-questions.js";
 
 const MAX_NAME_BYTES = 64;
 const MAX_TEXT_BYTES = 400;
@@ -48,6 +47,8 @@ export class QuestionsView {
   #isChanging = false;
   /** Whether a request has failed since `#questions` were loaded, so that the station may have others. */
   #isOutdated = false;
+  /** @type {string | null} */
+  #seminarId = null;
   /** The connection during which `#questions` were loaded. */
   #connectionCount = 0;
 
@@ -70,10 +71,10 @@ export class QuestionsView {
   render() {
     const hasPresenter = this.#session.state.presenter !== null;
     const { questions, replies, seminar_ended: isEnded, can_transmit: canTransmit } = this.#session.state;
-    // A student reads the outcome of a question until the next seminar begins.
-    const pastIds = updatePastIds(this.#questions, isEnded);
-    const ownQuestions = this.#questions.filter(({ id }) => isEnded || !pastIds.has(id));
-    const rows = ownQuestions.map((question) => ({ question, status: describeStatus(question, hasPresenter) }));
+    // The station lists a student's questions only in their own seminar.
+    const seminarId = this.#session.state.seminar_id;
+    if (seminarId !== this.#seminarId) [this.#seminarId, this.#isOutdated] = [seminarId, true];
+    const rows = this.#questions.map((question) => ({ question, status: describeStatus(question, hasPresenter) }));
     renderList("#own-questions", rows.toReversed(), ({ question, status }) =>
       createElement(
         "li",

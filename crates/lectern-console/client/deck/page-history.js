@@ -44,7 +44,11 @@ export class PageHistory {
   #canvas = null;
   /** The deck of that page, which may return after a restart of its speaker's station. */
   #deckId = NaN;
-  #wasSeminarEnded = false;
+  /**
+   * The last seminar that the station named.
+   * @type {string | null}
+   */
+  #seminarId = null;
   #onChange;
   /** @type {ShownDeck | null} */
   #deck = null;
@@ -82,8 +86,9 @@ export class PageHistory {
     const deck = speaker && !speaker.isOwn ? state.shown_decks[speaker.slot] : null;
     if (deck && deck.id !== this.#deckId) [this.#page, this.#canvas, this.#deckId] = [null, null, deck.id];
     // The next seminar starts live, even with the same deck.
-    if (this.#wasSeminarEnded && !state.seminar_ended) this.#page = this.#canvas = null;
-    this.#wasSeminarEnded = state.seminar_ended;
+    const seminarId = state.seminar_id ?? this.#seminarId;
+    if (this.#seminarId !== null && seminarId !== this.#seminarId) this.#page = this.#canvas = null;
+    this.#seminarId = seminarId;
     [this.#deck, this.#slot] = [deck, speaker?.slot ?? 0];
     this.#renderTools();
   }

@@ -5,7 +5,6 @@ import { createElement, findElement, formatCount, insertChildAt, renderList, set
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
 import { reconcileMap } from "../reconcile.js";
-import { updatePastIds } from "./past-questions.js";
 import { createItem, isOwnQuestion, QueueRow } from "./queue-row.js";
 
 const MAX_QUESTION_BYTES = 500;
@@ -46,6 +45,11 @@ export class QuestionsPanel {
    * @type {Question[]}
    */
   #closedQuestions = [];
+  /**
+   * The seminar of those questions.
+   * @type {string | null}
+   */
+  #seminarId = null;
   #isHandChanging = false;
 
   /**
@@ -68,7 +72,9 @@ export class QuestionsPanel {
   render() {
     const { state, isPresenting } = this.#session;
     const openQuestions = this.#listOpenQuestions();
-    if (state.seminar_ended) this.#closedQuestions = [];
+    const isOtherSeminar = this.#seminarId !== null && this.#seminarId !== state.seminar_id;
+    if (state.seminar_ended || isOtherSeminar) this.#closedQuestions = [];
+    this.#seminarId = state.seminar_id;
     this.#renderOpenQuestions(openQuestions);
     this.#renderClosedQuestions(openQuestions);
     this.#announceReplies();
@@ -139,8 +145,7 @@ export class QuestionsPanel {
    */
   #renderClosedQuestions(openQuestions) {
     const { own, replies, seminar_ended: isEnded } = this.#session.state;
-    const pastIds = updatePastIds(own.questions, isEnded);
-    const ownQuestions = own.questions.filter(({ id }) => !pastIds.has(id));
+    const ownQuestions = isEnded ? [] : own.questions;
     const listedIds = new Set([...openQuestions.keys(), ...replies.map(({ id }) => id)].map(getOriginalId));
     const known = new Map([...ownQuestions, ...this.#closedQuestions].map((entry) => [getOriginalId(entry.id), entry]));
     const entries = [

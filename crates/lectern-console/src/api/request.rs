@@ -67,6 +67,14 @@ impl SourceChange {
     }
 }
 
+/// The body of `POST /api/presenter`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PresenterRequest {
+    /// The seminar to present if no running one is on air. `None` leaves the choice to the station.
+    pub seminar: Option<super::SeminarChoiceText>,
+}
+
 /// The body of `DELETE /api/presenter`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -57,7 +57,13 @@ pub struct StateResponse {
     pub called_question: Option<QuestionIdText>,
     /// Whether the presenter keeps one slot free for questions.
     pub slot_reserved: bool,
-    /// Whether the last presenter has ended the seminar.
+    /// The seminar that is on air, or else the last that was.
+    #[serde(default)]
+    pub seminar_id: Option<super::SeminarIdText>,
+    /// Whether a speaker is on air in that seminar.
+    #[serde(default)]
+    pub seminar_on_air: bool,
+    /// Whether a user has ended the seminar, until the next one or for 15 minutes off air.
     pub seminar_ended: bool,
     /// The former presenters that were heard to have ended a seminar, even if this station missed their turns.
     #[serde(default)]
@@ -286,6 +292,8 @@ impl StateResponse {
             replies: state.replies.iter().map(Into::into).collect(),
             called_question: state.chair.called_id.map(QuestionIdText),
             slot_reserved: state.chair.floor_policy.is_slot_reserved,
+            seminar_id: state.seminar.id.map(super::SeminarIdText),
+            seminar_on_air: state.seminar.is_on_air,
             seminar_ended: state.seminar.is_closed,
             ending_grants: Vec::from_iter(station.list_ending_grants().into_iter().map(GrantText)),
             poll: state.poll.as_deref().map(Into::into),

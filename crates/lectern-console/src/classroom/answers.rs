@@ -237,9 +237,8 @@ impl BallotBox {
 impl Ballots {
     /// Returns whether `view` reports the end of the votes' seminar, also one that the station missed.
     fn has_seminar_ended(&self, view: &StateView) -> bool {
-        view.chair.is_ended
-            || (self.seminar_id)
-                .is_some_and(|id| view.seminar.ended_id == Some(id) && !view.seminar.is_running(id))
+        view.seminar.is_ended
+            || (self.seminar_id).is_some_and(|id| view.seminar.ended_id == Some(id))
     }
 
     /// Takes the poll of `stored`, and adds the votes of the students who have none.
@@ -315,7 +314,6 @@ mod tests {
     fn create_view(id: u64, phase: PollPhase) -> StateView {
         let poll = Some(Arc::new(Poll {
             id: PollId(id),
-            previous_id: None,
             kind: Default::default(),
             question: String::new(),
             options: vec!["Yes".into(), "No".into()],
@@ -441,7 +439,7 @@ mod tests {
                 assert_eq!(ballot_box.get_tally().unwrap().counts, expected_counts);
             }
             let mut view = StateView::default();
-            view.chair.is_ended = true;
+            view.seminar.is_ended = true;
             assert!(ballot_box.follow_view(&view));
             assert_eq!(
                 serialize_box(&ballot_box),
@@ -473,9 +471,6 @@ mod tests {
         view.seminar.id = Some(SeminarId(1));
         ballot_box.follow_view(&view);
         cast_vote(&ballot_box, 1, 0, 1);
-        // A presenter that missed the end continues the seminar.
-        view.seminar.ended_id = view.seminar.id;
-        assert!(!ballot_box.follow_view(&view));
         (view.poll, view.seminar.id, view.seminar.ended_id) = (None, Some(SeminarId(2)), None);
         assert!(!ballot_box.follow_view(&view));
         view.seminar.ended_id = Some(SeminarId(1));

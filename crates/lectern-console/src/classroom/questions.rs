@@ -67,7 +67,7 @@ pub(super) struct InboxEntry {
     student: Student,
     /// The station's own question that carries this one on air.
     sent_id: Option<QuestionId>,
-    /// The seminar of a question that waits, or that waits again if its seminar turns out to have continued.
+    /// Its seminar. One that was asked while nobody presented has none until the next presenter.
     #[serde(default)]
     seminar_id: Option<SeminarId>,
 }
@@ -89,28 +89,34 @@ impl InboxEntry {
         }
     }
 
-    /// Closes a waiting question while its seminar is over, and for good once a user has ended that.
-    fn follow_seminar(&mut self, view: &StateView) -> bool {
-        let (seminar, old_state) = (&view.seminar, (self.question.status, self.seminar_id));
-        if self.sent_id.is_some() || !self.is_waiting() && self.seminar_id.is_none() {
-            return false;
+    fn is_shown_in(&self, seminar_id: Option<SeminarId>) -> bool {
+        self.seminar_id.is_none_or(|id| Some(id) == seminar_id)
+    }
+
+    /// Gives the question the seminar `presented_id` if it has none, and closes it at the end of its seminar.
+    fn follow_seminar(&mut self, view: &StateView, presented_id: Option<SeminarId>) -> bool {
+        let old_state = (self.question.status, self.seminar_id);
+        // The station moves a sent question with the entries of a presenter that missed an end.
+        let mut own_ids = view.own_questions.iter().map(|own| own.question.id);
+        let is_moved = own_ids.any(|id| {
+            self.sent_id
+                .is_some_and(|sent_id| sent_id.is_same_question(id))
+        });
+        self.seminar_id = presented_id
+            .filter(|_| is_moved)
+            .or(self.seminar_id)
+            .or(presented_id);
+        if self.is_waiting()
+            && self.seminar_id.is_some()
+            && self.seminar_id == view.seminar.ended_id
+        {
+            self.question.status = Status::Dismissed;
         }
-        // A station that has just started knows of no seminar yet.
-        let is_unknown = seminar.id.is_none() && !seminar.is_over && seminar.end_count == 0;
-        (self.question.status, self.seminar_id) = match self.seminar_id {
-            _ if view.chair.is_ended => (Status::Dismissed, None),
-            Some(id) if seminar.is_running(id) => (Status::Waiting, seminar.id),
-            Some(id) if seminar.ended_id == Some(id) => (Status::Dismissed, None),
-            Some(_) if is_unknown => old_state,
-            Some(id) => (Status::Dismissed, Some(id)),
-            // It was asked while nobody presented, so it belongs to the next presenter's seminar.
-            None => (Status::Waiting, find_presented_seminar(view)),
-        };
         (self.question.status, self.seminar_id) != old_state
     }
 
     fn decline(&mut self) {
-        (self.question.status, self.seminar_id) = (Status::Declined, None);
+        self.question.status = Status::Declined;
     }
 
     /// Follows the delivery of a question that was sent, and returns whether anything changed.
@@ -161,10 +167,17 @@ struct Inbox {
     /// The newest withdrawn questions, which an older file that appears later must not bring back.
     withdrawn_ids: VecDeque<u32>,
     is_seminar_ended: bool,
-    presented_seminar_id: Option<SeminarId>,
+    /// The seminar whose questions are shown.
+    shown_seminar_id: Option<SeminarId>,
+    /// Whether a presenter is on air in a seminar that has not ended.
+    is_presented: bool,
 }
 
 impl Inbox {
+    fn iter_shown_entries(&self) -> impl Iterator<Item = &InboxEntry> {
+        (self.entries.iter()).filter(|entry| entry.is_shown_in(self.shown_seminar_id))
+    }
+
     fn is_called(&self, entry: &InboxEntry) -> bool {
         let call = self
             .accepted_call
@@ -186,8 +199,9 @@ impl QuestionInbox {
         if inbox.is_seminar_ended {
             return Err(StationError::from(CommandError::SeminarEnded).into());
         }
-        let (seminar_id, entries) = (inbox.presented_seminar_id, &mut inbox.entries);
-        let list_open = || entries.iter().filter(|entry| entry.is_open());
+        let shown_id = inbox.shown_seminar_id;
+        let seminar_id = shown_id.filter(|_| inbox.is_presented);
+        let list_open = || inbox.iter_shown_entries().filter(|entry| entry.is_open());
         let list_own = || list_open().filter(|entry| entry.student.id == student.id);
         if let Some(entry) = list_own().find(|entry| entry.question.text == text) {
             return Ok(entry.question.clone());
@@ -209,8 +223,11 @@ impl QuestionInbox {
                 return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
             }
         }
+        let entries = &mut inbox.entries;
         if entries.len() >= MAX_STORED_COUNT {
-            entries.extract_if(.., |entry| !entry.is_open()).next();
+            entries
+                .extract_if(.., |entry| !entry.is_open() || !entry.is_shown_in(shown_id))
+                .next();
         }
         let question = StudentQuestion {
             // A page that outlives the station's disk must not refer to another question.
@@ -245,7 +262,7 @@ impl QuestionInbox {
     /// Returns the name of the student on whom the presenter calls.
     pub fn find_called_student(&self) -> Option<String> {
         let inbox = self.lock();
-        let entries = || inbox.entries.iter();
+        let entries = || inbox.iter_shown_entries();
         let entry = entries().find(|entry| entry.question.called);
         let entry = entry.or_else(|| entries().find(|entry| inbox.is_called(entry)))?;
         Some(entry.question.name.clone())
@@ -259,7 +276,7 @@ impl QuestionInbox {
     /// Returns the IDs under which the station has sent the students' open questions.
     pub fn list_sent_ids(&self) -> Vec<QuestionId> {
         let inbox = self.lock();
-        let entries = inbox.entries.iter().filter(|entry| entry.is_open());
+        let entries = inbox.iter_shown_entries().filter(|entry| entry.is_open());
         entries.filter_map(|entry| entry.sent_id).collect()
     }
 
@@ -315,8 +332,13 @@ impl QuestionInbox {
 
     /// Declines the waiting questions that `ids` lists, or all of them.
     pub fn decline_questions(&self, ids: Option<&[u32]>) {
-        for entry in &mut self.lock().entries {
-            if entry.is_waiting() && ids.is_none_or(|ids| ids.contains(&entry.question.id)) {
+        let mut inbox = self.lock();
+        let shown_id = inbox.shown_seminar_id;
+        for entry in &mut inbox.entries {
+            if entry.is_waiting()
+                && entry.is_shown_in(shown_id)
+                && ids.is_none_or(|ids| ids.contains(&entry.question.id))
+            {
                 entry.decline();
             }
         }
@@ -325,10 +347,17 @@ impl QuestionInbox {
     /// Follows the sent questions and the end of the seminar, and returns whether any question changed.
     pub(super) fn follow_view(&self, view: &StateView) -> bool {
         let (mut inbox, mut is_changed) = (self.lock(), false);
-        inbox.is_seminar_ended = view.chair.is_ended || view.seminar.is_closed;
-        inbox.presented_seminar_id = find_presented_seminar(view);
+        let (seminar, has_presenter) = (view.seminar, view.presenter.is_some());
+        let was_presented =
+            std::mem::replace(&mut inbox.is_presented, has_presenter && !seminar.is_ended);
+        // A seminar that is ended in its first seconds gets its ID only with the end.
+        let presented_id = seminar
+            .id
+            .filter(|_| inbox.is_presented || was_presented && has_presenter);
+        (inbox.is_seminar_ended, inbox.shown_seminar_id) = (seminar.is_closed, seminar.id);
         for entry in &mut inbox.entries {
-            is_changed |= entry.follow_seminar(view) | entry.follow_view(view);
+            is_changed |= entry.follow_seminar(view, presented_id);
+            is_changed |= entry.is_shown_in(seminar.id) && entry.follow_view(view);
         }
         is_changed
     }
@@ -344,12 +373,18 @@ impl QuestionInbox {
             !inbox.withdrawn_ids.contains(&question.id)
                 && (inbox.entries.iter()).all(|entry| entry.question.id != question.id)
         });
+        // An earlier release kept no seminar for a closed question. No seminar has the ID 0.
+        for entry in entries.iter_mut().filter(|entry| !entry.is_open()) {
+            entry.seminar_id.get_or_insert(SeminarId(0));
+        }
         inbox.entries.splice(..0, entries);
     }
 
     fn list_questions(&self, is_selected: impl Fn(&InboxEntry) -> bool) -> Vec<StudentQuestion> {
         let inbox = self.lock();
-        let entries = inbox.entries.iter().filter(|entry| is_selected(entry));
+        let entries = inbox
+            .iter_shown_entries()
+            .filter(|entry| is_selected(entry));
         let get_question = |entry: &InboxEntry| StudentQuestion {
             called: inbox.is_called(entry),
             ..entry.question.clone()
@@ -363,10 +398,10 @@ impl QuestionInbox {
         update: impl FnOnce(&mut InboxEntry) -> T,
     ) -> Result<T, ApiError> {
         let mut inbox = self.lock();
-        let entry = inbox
-            .entries
-            .iter_mut()
-            .find(|entry| entry.question.id == id && entry.is_waiting());
+        let shown_id = inbox.shown_seminar_id;
+        let entry = (inbox.entries.iter_mut()).find(|entry| {
+            entry.question.id == id && entry.is_waiting() && entry.is_shown_in(shown_id)
+        });
         entry
             .map(update)
             .ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "no waiting question has this ID"))
@@ -375,10 +410,6 @@ impl QuestionInbox {
     fn lock(&self) -> MutexGuard<'_, Inbox> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn find_presented_seminar(view: &StateView) -> Option<SeminarId> {
-    (view.seminar.id).filter(|_| view.presenter.is_some() && !view.seminar.is_over)
 }
 
 /// Returns `text` on one line, with single spaces in place of control characters and runs of white space.

@@ -142,10 +142,6 @@ async fn ask_question(
     }
     context.fanout.read_state().await?;
     let question = context.records.questions.add_question(student, request)?;
-    context
-        .fanout
-        .access_station(StationHandle::keep_seminar)
-        .await?;
     Ok(DurableResponse {
         body: json!(question),
         ..context.records.store_changes().await

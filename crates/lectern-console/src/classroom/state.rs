@@ -47,6 +47,8 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
         "replies": state.replies,
         "poll": state.poll,
         "received_files": state.files.received,
+        "seminar_id": state.seminar_id,
+        "seminar_on_air": state.seminar_on_air,
         "seminar_ended": state.seminar_ended,
         "can_transmit": state.own.can_transmit,
         "playout_delay_ms": state.own.playout_delay_ms,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lectern_media::LogWriter;
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_types::{Focus, GrantId, Layer, LocalTime, MediaSet, Pointer, StateView};
+use lectern_types::{Focus, GrantId, Layer, LocalTime, MediaSet, Pointer, SeminarId, StateView};
 use lectern_wire::lesson::literal::append_release_literals;
 use lectern_wire::lesson::record::{ClockSample, RecordContent, Status, TurnEnd};
 
@@ -58,6 +58,9 @@ pub(crate) struct EventWriter {
     current: SpeakerState,
     seminar_title: Arc<str>,
     own_description: Arc<str>,
+    draft_id: Option<SeminarId>,
+    /// A seminar that ended as a draft. One status names it as running, which dates the turn before its end.
+    ended_draft_id: Option<SeminarId>,
     /// A reading of the wall clock, in Unix milliseconds.
     unix_time: Option<(LocalTime, u64)>,
     turn: Option<OpenTurn>,
@@ -73,6 +76,8 @@ impl EventWriter {
             current,
             seminar_title: Arc::default(),
             own_description: Arc::default(),
+            draft_id: None,
+            ended_draft_id: None,
             unix_time: None,
             turn: None,
             end: None,
@@ -91,8 +96,13 @@ impl EventWriter {
         let overlay = view.unechoed_overlay.clone();
         (self.current.pointer, self.current.focus) =
             overlay.unwrap_or_else(|| (view.pointer, view.focus.clone()));
-        self.current.status.seminar_id = view.seminar.id.map(|id| id.0);
-        self.current.status.is_seminar_ended = view.seminar.is_over;
+        self.current.status.seminar_id =
+            (view.seminar.id.filter(|_| view.seminar.is_on_air)).map(|id| id.0);
+        self.current.status.is_seminar_ended = view.seminar.is_ended && view.seminar.is_on_air;
+        let draft_id = std::mem::replace(&mut self.draft_id, view.seminar.draft_id);
+        if draft_id.is_some() && draft_id == view.seminar.ended_id && self.turn.is_some() {
+            self.ended_draft_id = draft_id;
+        }
         self.seminar_title = view.title.clone();
         self.own_description = view.own_description.clone();
     }
@@ -115,6 +125,9 @@ impl EventWriter {
             pointer,
             focus,
         } = self.sample_state(sources, is_presenter);
+        if let Some(id) = self.ended_draft_id.take().filter(|_| self.turn.is_some()) {
+            (status.seminar_id, status.is_seminar_ended) = (Some(id.0), false);
+        }
         let turn = self.turn.get_or_insert_with(|| OpenTurn {
             logged: SpeakerState::default(),
             start_time: now,

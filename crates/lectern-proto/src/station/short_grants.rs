@@ -29,8 +29,6 @@ impl Station {
         self.short_grants
             .poll_timeout()
             .filter(|&time| time <= now)?;
-        // What a body relays for other stations can change without a change of any view.
-        self.update_submission_bodies(now);
         let packet = self.short_grants.poll_transmit(now, &self.floor)?;
         if packet.kind == PacketKind::Control {
             self.state.record_schedule_packet(now, packet.body.len());

@@ -1,12 +1,12 @@
-//! The state that outlasts the process, and the release that ends no seminar.
+//! The state that outlasts the process, and what a release says about the seminar.
 
 use std::time::Duration;
 
 use lectern_session::ControlPacket;
 use lectern_state::WriteProgress;
-use lectern_types::{GrantId, LocalTime};
+use lectern_types::{GrantId, KnownSeminar, LocalTime};
 use lectern_wire::ParseError;
-use lectern_wire::control::{is_user_release, mark_ending_release, mark_unattended_release};
+use lectern_wire::control::{is_user_release, mark_unattended_release, write_released_end};
 
 use super::Station;
 
@@ -72,6 +72,11 @@ impl Station {
         self.state.get_write_progress()
     }
 
+    /// Lists the seminars that this station could continue as the presenter, newest first.
+    pub fn list_unended_seminars(&self, now: LocalTime) -> Vec<KnownSeminar> {
+        self.state.list_unended_seminars(now)
+    }
+
     /// Returns the former presenters that were heard to have ended a seminar, which need not be the own one.
     pub fn list_ending_grants(&self) -> Vec<GrantId> {
         self.state.list_ending_grants()
@@ -87,8 +92,8 @@ impl Station {
         if !is_user_release(packet.kind, &packet.body) {
             return;
         }
-        if self.state.has_ended_seminar(packet.grant) {
-            mark_ending_release(&mut packet.body);
+        if let Some(end) = self.state.find_own_end(packet.grant) {
+            write_released_end(&mut packet.body, end);
         }
         if self.user_released_grant == Some(packet.grant) {
             self.state.handle_user_release(now, packet.grant);

@@ -16,12 +16,6 @@ impl Station {
         Ok(id)
     }
 
-    /// Has the state stored although the station only listens, because a student's question names its seminar.
-    pub fn keep_seminar(&mut self, now: LocalTime) {
-        self.state.keep_seminar(now);
-        self.propagate_changes(now);
-    }
-
     /// Withdraws that question for its student. That sends nothing else, and the presenter cannot undo it.
     pub fn withdraw_student_question(&mut self, now: LocalTime, id: QuestionId) {
         self.state.withdraw_student_question(now, id);

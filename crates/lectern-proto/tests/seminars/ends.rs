@@ -21,7 +21,7 @@ fn question_that_waits_for_a_presenter_outlasts_a_repeated_end() {
     network.ask_question(CAMPUS, "Next?");
     network.start_station(LECTURER);
     network.take_role(LECTURER);
-    assert!(network.hosts[CAMPUS].view.chair.is_ended);
+    assert!(network.hosts[CAMPUS].view.seminar.is_ended);
     assert_eq!(get_own_status(&network), QuestionStatus::Sending);
     network.run_chair_command(LECTURER, SetSeminarEnded(false));
     network.advance_s(5);
@@ -66,24 +66,22 @@ fn question_from_just_after_the_end_joins_the_seminar_of_a_successor() {
 }
 
 #[test]
-fn presenter_that_repeats_an_end_joins_a_later_seminar() {
-    for has_question in [true, false] {
-        let mut network = Network::start();
-        network.run_chair_command(LECTURER, SetSeminarEnded(true));
-        network.stop_station(LECTURER);
-        network.take_role(SUCCESSOR);
-        network.reply_to_question(SUCCESSOR, CAMPUS, "Yes.");
-        network.open_poll(SUCCESSOR);
-        let questions = &["Why?"][..has_question.into()];
-        for text in questions {
-            network.ask_question(CAMPUS, text);
-        }
-        network.stop_station(SUCCESSOR);
-        network.start_station(LECTURER);
-        network.take_role(LECTURER);
-        network.advance_s(20);
-        network.assert_shown(questions, &["Yes."], Some(PollPhase::Open));
-    }
+fn presenter_that_repeats_an_end_leaves_a_later_seminar_whole() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.reply_to_question(SUCCESSOR, CAMPUS, "Yes.");
+    network.open_poll(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    network.stop_station(SUCCESSOR);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(20);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.take_role(WITNESS);
+    network.advance_s(5);
+    network.assert_shown(&["Why?"], &["Yes."], Some(PollPhase::Open));
 }
 
 #[test]
@@ -136,7 +134,7 @@ fn assert_only_the_earlier_question_is_closed(mut network: Network) {
     network.hosts[CAMPUS].is_downlink_cut = false;
     network.advance_s(10);
     let view = &network.hosts[CAMPUS].view;
-    assert!(view.chair.is_ended);
+    assert!(view.seminar.is_ended);
     assert_eq!(view.own_questions[1].status, QuestionStatus::Stored);
     let is_closed = view.own_questions[0].status == QuestionStatus::Dismissed;
     assert!(is_closed, "the question outlasts the end");
@@ -155,10 +153,15 @@ fn end_closes_the_earlier_question_of_a_restarted_campus() {
 }
 
 #[test]
-fn end_closes_the_earlier_question_of_a_campus_that_started_in_its_outage() {
+fn question_of_a_campus_that_has_heard_no_seminar_waits_for_a_running_one() {
     let mut network = ask_in_outage(false);
     network.run_chair_command(LECTURER, SetSeminarEnded(true));
-    assert_only_the_earlier_question_is_closed(network);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    assert_eq!(get_own_status(&network), QuestionStatus::Sending);
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    network.advance_s(5);
+    network.assert_shown(&["Before?"], &[], None);
 }
 
 #[test]
@@ -170,10 +173,8 @@ fn end_closes_the_question_of_a_campus_that_rebooted_before_it() {
     assert_only_the_earlier_question_is_closed(network);
 }
 
-/// Only a wall clock could date the question, and one that is ahead would close a question from after the end.
 #[test]
-#[should_panic(expected = "the question outlasts the end")]
-fn known_issue_question_of_a_rebooted_campus_outlasts_the_end() {
+fn end_closes_the_question_of_a_campus_that_rebooted_after_it() {
     let mut network = ask_in_outage(true);
     network.run_chair_command(LECTURER, SetSeminarEnded(true));
     network.reboot_station(CAMPUS);
@@ -193,7 +194,7 @@ fn restarted_campus_learns_of_the_end_from_a_holder_that_gave_up_the_role() {
         }
         network.advance_s(5);
         network.assert_shown(&[], &[], None);
-        assert!(network.hosts[CAMPUS].view.chair.is_ended);
+        assert!(network.hosts[CAMPUS].view.seminar.is_ended);
     }
 }
 
@@ -214,6 +215,9 @@ fn holder_s_end_removes_nothing_of_a_later_seminar_at_a_restarted_campus() {
             station.restore_state(now, &content, now - time).unwrap();
         }
         network.advance_s(5);
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.take_role(CAMPUS);
+        network.advance_s(3);
         network.assert_shown(&["Next?"], &[], None);
     }
 }
@@ -257,6 +261,7 @@ fn title_of_an_ended_seminar_stays_if_a_presenter_enters_it_again() {
     network.take_role(LECTURER);
     network.advance_s(25);
     network.hosts[SUCCESSOR].is_downlink_cut = true;
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
     network.run_command(LECTURER, Command::SetDescription("Optics".into()));
     network.run_command(LECTURER, Command::ReleasePresenter);
     network.take_role(WITNESS);
@@ -266,12 +271,11 @@ fn title_of_an_ended_seminar_stays_if_a_presenter_enters_it_again() {
 }
 
 #[test]
-#[should_panic(expected = "the presenter has started a seminar")]
-fn known_issue_campus_that_missed_a_later_end_undoes_a_repeated_one() {
+fn campus_that_missed_a_later_end_does_not_undo_a_repeated_one() {
     let mut network = miss_later_end();
     network.start_station(LECTURER);
     network.take_role(LECTURER);
     network.advance_s(15);
-    let is_ended = network.hosts[LECTURER].view.chair.is_ended;
+    let is_ended = network.hosts[LECTURER].view.seminar.is_ended;
     assert!(is_ended, "the presenter has started a seminar");
 }

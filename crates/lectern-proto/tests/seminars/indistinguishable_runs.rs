@@ -11,6 +11,12 @@ fn assert_question_is_stored(network: &Network, index: usize) {
     assert!(content.windows(4).any(|bytes| bytes == b"Why?"));
 }
 
+fn has_default_seminar(network: &mut Network, index: usize) -> bool {
+    let now = network.now;
+    let seminars = network.get_station(index).list_unended_seminars(now);
+    seminars.iter().any(|seminar| seminar.is_default)
+}
+
 fn advance_to(network: &mut Network, time: LocalTime) {
     assert!(network.now <= time);
     network.advance_ms((time - network.now).as_millis() as u32);
@@ -28,7 +34,7 @@ fn reboot_station(network: &mut Network, index: usize, write_time_s: u32, unix_t
 }
 
 #[test]
-fn seminar_that_goes_on_in_an_outage_looks_like_one_that_expired() {
+fn seminar_that_goes_on_in_an_outage_looks_like_one_that_timed_out() {
     for (is_released, outage_s) in [(true, 60), (false, 920)] {
         let [continued, expired] = [true, false].map(|has_speaker| {
             let mut network = Network::start_with_entries();
@@ -43,7 +49,7 @@ fn seminar_that_goes_on_in_an_outage_looks_like_one_that_expired() {
                 false => network.stop_station(LECTURER),
             }
             advance_to(&mut network, end_time);
-            assert_eq!(network.hosts[WITNESS].view.seminar.is_over, !has_speaker);
+            assert_eq!(has_default_seminar(&mut network, WITNESS), has_speaker);
             for index in [LECTURER, CAMPUS, WITNESS] {
                 network.stop_station(index);
             }
@@ -68,7 +74,7 @@ fn presenter_whose_clock_is_ahead_looks_like_a_long_downtime() {
         }
         let stop_time = network.now;
         network.advance_s(downtime_s);
-        assert_eq!(network.hosts[WITNESS].view.seminar.is_over, downtime_s > 0);
+        assert_eq!(has_default_seminar(&mut network, WITNESS), downtime_s == 0);
         network.stop_station(WITNESS);
         network.packets.clear();
         // A monotonic clock does not count the downtime.
@@ -123,32 +129,6 @@ fn poll_of_a_slow_clock_looks_like_an_older_one_after_a_reboot() {
     assert!(newer == older, "the disks or the packets differ");
 }
 
-/// The lecturer repeats its end. The campus has missed either the end of the successor's seminar or its crash.
-#[test]
-fn later_seminar_whose_end_a_campus_missed_looks_like_a_running_one() {
-    let [ended, running] = [true, false].map(|is_ended| {
-        let mut network = Network::start();
-        network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
-        network.stop_station(LECTURER);
-        network.take_role(SUCCESSOR);
-        network.ask_question(CAMPUS, "Why?");
-        network.hosts[CAMPUS].is_downlink_cut = true;
-        let end_time = network.now + Duration::from_secs(20);
-        network.run_chair_command(SUCCESSOR, ChairCommand::SetSeminarEnded(is_ended));
-        network.stop_station(SUCCESSOR);
-        advance_to(&mut network, end_time);
-        assert_eq!(network.hosts[WITNESS].view.chair.is_ended, is_ended);
-        network.packets.clear();
-        network.hosts[CAMPUS].is_downlink_cut = false;
-        network.start_station(LECTURER);
-        network.take_role(LECTURER);
-        network.advance_s(15);
-        assert_eq!(network.hosts[LECTURER].view.questions.len(), 1);
-        network.packets
-    });
-    assert!(ended == running, "the packets differ");
-}
-
 /// In one run the lecturer's clock is ahead at its boot. In the other it is right.
 #[test]
 fn own_clock_that_is_ahead_looks_like_a_long_downtime() {
@@ -160,7 +140,7 @@ fn own_clock_that_is_ahead_looks_like_a_long_downtime() {
         }
         let stop_time = network.now;
         network.advance_s(downtime_s);
-        assert_eq!(network.hosts[WITNESS].view.seminar.is_over, downtime_s > 0);
+        assert_eq!(has_default_seminar(&mut network, WITNESS), downtime_s == 0);
         network.stop_station(WITNESS);
         network.packets.clear();
         network.now = stop_time;

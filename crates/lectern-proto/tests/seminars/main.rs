@@ -1,5 +1,6 @@
 //! Several seminars in a row, between whole stations with disks, outages and shutdowns.
 
+mod choice;
 mod ends;
 mod indistinguishable_runs;
 mod lifetime;

@@ -1,7 +1,6 @@
-//! State files that release 0.4.0 wrote.
+//! State files that earlier releases wrote.
 
 use lectern_types::*;
-use lectern_wire::state::{StoredState, Vacancy};
 
 use crate::network::*;
 
@@ -14,7 +13,13 @@ const EXPIRED_CAMPUS_FILE: &[u8] =
 const FRAME_HEADER_BYTES: usize = 24;
 const CHECKSUM_BYTES: usize = 4;
 
-fn start_from_files(files: &[(usize, &[u8])]) -> Network {
+macro_rules! include_format_2_file {
+    ($name:literal) => {
+        include_bytes!(concat!("../../../../tests/fixtures/format-2/", $name))
+    };
+}
+
+fn restart_from_files(files: &[(usize, &[u8])]) -> Network {
     let mut network = Network::start();
     (0..4).for_each(|index| network.stop_station(index));
     network.hosts[LECTURER].disk = None;
@@ -23,7 +28,14 @@ fn start_from_files(files: &[(usize, &[u8])]) -> Network {
         network.hosts[index].disk = Some((content.into(), network.now));
     }
     (0..4).for_each(|index| network.start_station(index));
+    network
+}
+
+/// Like [`restart_from_files`], and the lecturer presents.
+fn start_from_files(files: &[(usize, &[u8])]) -> Network {
+    let mut network = restart_from_files(files);
     network.take_role(LECTURER);
+    network.advance_s(2);
     network
 }
 
@@ -71,21 +83,6 @@ fn expired_entries_return_only_if_their_seminar_continued() {
 }
 
 #[test]
-fn file_from_before_a_timer_s_end_brings_no_delivered_entry_to_the_next_seminar() {
-    let mut network = Network::start();
-    network.stop_station(CAMPUS);
-    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
-    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
-    network.run_command(LECTURER, Command::ReleaseFloor);
-    network.advance_s(50);
-    network.take_role(LECTURER);
-    network.start_station(CAMPUS);
-    network.ask_question(CAMPUS, "Unsent?");
-    network.advance_s(10);
-    network.assert_shown(&["Unsent?"], &[], None);
-}
-
-#[test]
 fn file_from_after_a_timer_s_end_names_that_seminar_to_a_campus_that_missed_it() {
     let mut network = start_from_files(&[(LECTURER, EXPIRED_CAMPUS_FILE), (CAMPUS, CAMPUS_FILE)]);
     network.ask_question(CAMPUS, "Unsent?");
@@ -94,94 +91,64 @@ fn file_from_after_a_timer_s_end_names_that_seminar_to_a_campus_that_missed_it()
 }
 
 #[test]
-fn title_of_a_file_outranks_one_from_before_its_write() {
-    let mut network = Network::start();
-    network.run_command(LECTURER, Command::SetDescription("Wrong".into()));
-    network.ask_question(WITNESS, "How?");
-    (0..4).for_each(|index| network.stop_station(index));
-    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
-    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
-    network.start_station(CAMPUS);
-    network.start_station(WITNESS);
-    network.take_role(CAMPUS);
-    network.ask_question(WITNESS, "When?");
-    network.advance_s(10);
+fn presenter_s_file_of_format_2_opens_whole() {
+    let network = start_from_files(&[(LECTURER, include_format_2_file!("presenter"))]);
+    network.assert_shown(&["Why?", "Ada: Sent"], &["Yes."], Some(PollPhase::Open));
+    network.assert_title("Optics");
+    let view = &network.hosts[LECTURER].view;
+    let tallies = (view.poll_records.iter()).map(|record| &record.tally.counts[..]);
+    assert_eq!(Vec::from_iter(tallies), [[2, 1], [1, 0]]);
+    assert_eq!(&*view.own_description, "Optics\nLenses");
+    assert!(view.chair.floor_policy.is_slot_reserved);
+}
+
+#[test]
+fn campus_s_file_of_format_2_returns_its_seminar() {
+    let mut network = start_from_files(&[(CAMPUS, include_format_2_file!("campus"))]);
+    network.request_floor(CAMPUS);
+    network.advance_s(15);
+    let view = &network.hosts[LECTURER].view;
+    let texts = Vec::from_iter(view.questions.iter().map(|question| &*question.text));
+    assert_eq!(
+        (&texts[..2], &*view.replies[0].text),
+        (&["Why?", "Ada: Sent"][..], "Yes.")
+    );
+    assert_eq!(network.get_tally(LECTURER), [1, 0]);
     network.assert_title("Optics");
 }
 
-/// Stops the campus, and gives it a file of 0.4.0 with the title "Optics" and `vacancy`.
-fn stop_old_campus(network: &mut Network, vacancy: Option<Vacancy>) {
-    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
-    let state = StoredState {
-        vacancy,
-        ..StoredState::parse(content).unwrap()
-    };
-    network.hosts[CAMPUS].disk = Some((state.to_bytes(), network.now));
-    network.stop_station(CAMPUS);
-}
+#[test]
+fn ended_seminar_of_format_2_stays_ended() {
+    let mut network = start_from_files(&[
+        (LECTURER, include_format_2_file!("ended-presenter")),
+        (CAMPUS, include_format_2_file!("campus")),
+    ]);
+    assert!(network.hosts[CAMPUS].view.seminar.is_ended);
+    network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(false));
+    network.request_floor(CAMPUS);
+    network.assert_shown(&[], &[], None);
+    assert_eq!(network.get_tally(LECTURER), [1, 0]);
 
-/// Asserts that every station shows `expected`, both before and after the campus uses the channel.
-#[track_caller]
-fn assert_title_after_upgrade(network: &mut Network, expected: &str) {
-    network.start_station(CAMPUS);
+    let mut network = start_from_files(&[
+        (LECTURER, include_format_2_file!("presenter")),
+        (CAMPUS, include_format_2_file!("ended-campus")),
+    ]);
+    network.request_floor(CAMPUS);
     network.advance_s(10);
-    network.assert_title(expected);
-    network.ask_question(CAMPUS, "Unsent?");
-    network.advance_s(10);
-    network.assert_title(expected);
+    network.assert_shown(&[], &[], None);
 }
 
 #[test]
-fn title_of_a_file_yields_to_a_later_release() {
-    for is_restarted in [false, true] {
-        let mut network = Network::start();
-        network.run_command(LECTURER, Command::SetDescription("Optics".into()));
-        stop_old_campus(&mut network, None);
-        network.run_command(LECTURER, Command::ReleaseFloor);
-        if is_restarted {
-            network.start_station(CAMPUS);
-            network.advance_s(1);
-            network.stop_station(CAMPUS);
-        }
-        network.take_role(SUCCESSOR);
-        assert_title_after_upgrade(&mut network, "");
-    }
-}
-
-#[test]
-fn title_of_a_file_yields_to_a_correction_from_before_its_outage_was_detected() {
-    let mut network = Network::start();
-    network.run_command(LECTURER, Command::SetDescription("Optics".into()));
-    network.hosts[CAMPUS].is_downlink_cut = true;
-    network.run_command(LECTURER, Command::SetDescription("Acoustics".into()));
-    while network.hosts[CAMPUS].floor.presenter.is_some() {
-        network.advance_ms(100);
-    }
-    stop_old_campus(&mut network, Some(Vacancy::default()));
-    network.hosts[CAMPUS].is_downlink_cut = false;
-    network.run_command(LECTURER, Command::ReleasePresenter);
-    network.take_role(SUCCESSOR);
-    assert_title_after_upgrade(&mut network, "Acoustics");
-}
-
-/// The successor heard a release and missed the next turn. It announces the same as if the release had followed that turn.
-#[test]
-#[should_panic(expected = "the later title is lost")]
-fn known_issue_title_of_a_file_of_0_4_0_yields_to_an_earlier_release() {
-    let mut network = Network::start();
-    network.run_command(LECTURER, Command::SetDescription("Acoustics".into()));
-    network.run_command(LECTURER, Command::ReleaseFloor);
-    network.hosts[SUCCESSOR].is_downlink_cut = true;
-    network.take_role(WITNESS);
-    network.run_command(WITNESS, Command::SetDescription("Optics".into()));
-    stop_old_campus(&mut network, None);
-    network.stop_station(WITNESS);
-    network.stop_station(LECTURER);
-    network.hosts[SUCCESSOR].is_downlink_cut = false;
-    network.take_role(SUCCESSOR);
-    network.start_station(CAMPUS);
-    network.ask_question(CAMPUS, "Unsent?");
-    network.advance_s(10);
-    let title = &network.hosts[SUCCESSOR].view.title;
-    assert!(&**title == "Optics", "the later title is lost");
+fn user_continues_a_seminar_that_a_timer_of_format_2_had_hidden() {
+    let mut network =
+        restart_from_files(&[(LECTURER, include_format_2_file!("expired-presenter"))]);
+    let now = network.now;
+    let seminar = network.get_station(LECTURER).list_unended_seminars(now)[0].clone();
+    assert!(!seminar.is_default);
+    network.run_command(
+        LECTURER,
+        Command::ChooseSeminar(SeminarChoice::Continue(seminar.id)),
+    );
+    network.take_role(LECTURER);
+    network.assert_shown(&["Next?"], &["No."], Some(PollPhase::Open));
 }

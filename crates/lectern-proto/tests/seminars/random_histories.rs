@@ -178,7 +178,7 @@ impl History {
         self.repair_station(self.presenter);
         self.network.take_role(self.presenter);
         self.network.run_command(WITNESS, Command::ReleaseFloor);
-        if self.network.hosts[self.presenter].view.chair.is_ended {
+        if self.network.hosts[self.presenter].view.seminar.is_ended {
             (self.network).run_chair_command(self.presenter, ChairCommand::SetSeminarEnded(false));
         }
     }

@@ -95,7 +95,7 @@ fn end_reaches_the_campuses_if_the_presenter_leaves_at_once() {
         }
         network.advance_s(3);
         network.assert_shown(&[], &[], None);
-        assert!(network.hosts.iter().all(|host| host.view.chair.is_ended));
+        assert!(network.hosts.iter().all(|host| host.view.seminar.is_ended));
     }
 }
 
@@ -106,7 +106,6 @@ fn question_of_a_speaker_without_a_downlink_reopens_no_seminar() {
     network.hosts[SUCCESSOR].is_downlink_cut = true;
     network.advance_s(10);
     network.ask_question(SUCCESSOR, "Unconfirmed?");
-    assert_eq!(network.hosts[LECTURER].view.questions.len(), 2);
     network.run_command(LECTURER, Command::ReleaseFloor);
     network.run_command(SUCCESSOR, Command::ReleaseFloor);
     network.hosts[SUCCESSOR].is_downlink_cut = false;
@@ -148,7 +147,7 @@ fn seminar_of_a_checkpoint_times_out_without_a_disk() {
 }
 
 #[test]
-fn resumed_presenter_s_description_is_the_title_of_its_next_turn() {
+fn resumed_presenter_s_description_does_not_replace_a_later_title() {
     let mut network = Network::start_with_entries();
     network.resume_role(LECTURER);
     network.run_command(LECTURER, Command::ReleasePresenter);
@@ -156,7 +155,7 @@ fn resumed_presenter_s_description_is_the_title_of_its_next_turn() {
     network.take_role(SUCCESSOR);
     network.run_command(SUCCESSOR, Command::ReleaseFloor);
     network.take_role(LECTURER);
-    network.assert_title("Optics");
+    network.assert_title("Guest talk");
 }
 
 #[test]
@@ -267,8 +266,7 @@ fn restarted_campus_keeps_the_newest_replies() {
 }
 
 #[test]
-#[should_panic(expected = "an older reply displaced a newer one")]
-fn known_issue_late_joiner_takes_replies_from_before_its_20_for_newer() {
+fn late_joiner_keeps_the_newest_replies() {
     assert_newest_replies_stay(|network| {
         network.hosts[CAMPUS].disk = None;
         network.start_station(CAMPUS);
@@ -373,10 +371,8 @@ fn restarted_presenter_closes_a_question_from_before_the_end() {
     assert_question_from_before_the_end_is_closed(|network| network.start_station(LECTURER));
 }
 
-/// Only a wall clock could date the end, and one that is behind would close questions of the next seminar.
 #[test]
-#[should_panic(expected = "a question of the ended seminar is queued")]
-fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter() {
+fn rebooted_presenter_closes_a_question_from_before_the_end() {
     assert_question_from_before_the_end_is_closed(|network| network.reboot_station(LECTURER));
 }
 

@@ -76,16 +76,3 @@ fn hands_of_two_students_stay_apart_across_a_restart() {
         [second_id]
     );
 }
-
-#[test]
-fn listener_with_a_waiting_student_knows_its_seminar_after_a_restart() {
-    let mut network = Network::start();
-    let (now, id) = (network.now, network.hosts[CAMPUS].view.seminar.id.unwrap());
-    assert!(network.hosts[CAMPUS].disk.is_none());
-    network.get_station(CAMPUS).keep_seminar(now);
-    network.advance_s(1);
-    network.stop_station(LECTURER);
-    network.start_station(CAMPUS);
-    network.advance_s(1);
-    assert_eq!(network.hosts[CAMPUS].view.seminar.id, Some(id));
-}

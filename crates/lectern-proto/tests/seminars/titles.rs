@@ -74,7 +74,7 @@ fn title_that_was_changed_back_replaces_that_of_a_successor() {
 }
 
 #[test]
-fn campus_that_missed_the_release_drops_the_cleared_title() {
+fn title_outlasts_a_release() {
     let mut network = Network::start_with_entries();
     network.stop_station(CAMPUS);
     network.run_command(LECTURER, Command::ReleaseFloor);
@@ -82,7 +82,7 @@ fn campus_that_missed_the_release_drops_the_cleared_title() {
     network.start_station(CAMPUS);
     network.ask_question(CAMPUS, "How?");
     network.advance_s(10);
-    network.assert_title("");
+    network.assert_title("Optics");
 }
 
 #[test]
@@ -109,11 +109,7 @@ fn outage_that_hides_the_last_speaker_clears_no_other_station_s_title() {
 }
 
 /// The station `index` is off while the witness deletes the lecturer's title and releases, and then presents.
-fn assert_title_after_deletion_and_release(
-    index: usize,
-    is_campus_restarted: bool,
-    expected: &str,
-) {
+fn assert_title_stays_deleted(index: usize, is_campus_restarted: bool) {
     let mut network = Network::start_with_entries();
     network.ask_question(SUCCESSOR, "How?");
     network.run_command(LECTURER, Command::ReleasePresenter);
@@ -129,19 +125,13 @@ fn assert_title_after_deletion_and_release(
     network.start_station(index);
     network.take_role(index);
     network.advance_s(15);
-    network.assert_title(expected);
+    network.assert_title("");
 }
 
 #[test]
-fn deletion_before_a_release_does_not_erase_a_returning_lecturer_s_own_title() {
-    for is_campus_restarted in [false, true] {
-        assert_title_after_deletion_and_release(LECTURER, is_campus_restarted, "Optics");
-    }
-}
-
-#[test]
-fn deleted_title_does_not_return_from_a_successor_after_a_release() {
-    for is_campus_restarted in [false, true] {
-        assert_title_after_deletion_and_release(SUCCESSOR, is_campus_restarted, "");
+fn deleted_title_does_not_return_from_a_stale_presenter_after_a_release() {
+    for index in [LECTURER, SUCCESSOR] {
+        assert_title_stays_deleted(index, false);
+        assert_title_stays_deleted(index, true);
     }
 }

@@ -58,17 +58,25 @@ fn correction_of_a_clock_that_was_behind_ends_the_seminar() {
 }
 
 #[test]
-fn campus_whose_clock_is_behind_returns_only_a_running_seminar() {
-    for downtime_s in [0, 1000] {
-        let mut network = stop_seminar(downtime_s);
-        reboot_station(&mut network, CAMPUS, -HOUR_S);
-        network.start_station(SUCCESSOR);
-        network.take_role(SUCCESSOR);
-        network.ask_question(CAMPUS, "New?");
-        network.advance_s(10);
-        let question_count = network.hosts[SUCCESSOR].view.questions.len();
-        assert_eq!(question_count, if downtime_s == 0 { 2 } else { 1 });
-    }
+fn campus_whose_clock_is_behind_returns_a_running_seminar() {
+    let mut network = stop_seminar(0);
+    reboot_station(&mut network, CAMPUS, -HOUR_S);
+    network.start_station(SUCCESSOR);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    assert_eq!(network.hosts[SUCCESSOR].view.questions.len(), 2);
+}
+
+#[test]
+fn presenter_that_knows_the_downtime_declines_the_offer_of_a_slow_clock() {
+    let mut network = stop_seminar(1000);
+    reboot_station(&mut network, CAMPUS, -HOUR_S);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    network.assert_shown(&["New?"], &[], None);
 }
 
 /// A successor with an empty disk and a slow clock opens a poll while the only campus is cut off.
@@ -134,8 +142,7 @@ fn poll_of_a_slow_clock_stays_the_newest_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the older poll is shown")]
-fn known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_a_reboot() {
+fn poll_of_a_slow_clock_stays_the_newest_after_a_reboot() {
     assert_newer_poll_stays(|network| {
         network.stop_station(SUCCESSOR);
         reboot_station(network, SUCCESSOR, -HOUR_S);
@@ -188,10 +195,8 @@ fn end_under_a_slow_clock_reaches_a_campus_that_missed_its_presenter() {
     network.assert_shown(&[], &[], None);
 }
 
-/// The campus receives the same as after a long downtime with a clock that is behind, where it must hide them.
 #[test]
-#[should_panic(expected = "the campus hides its entries")]
-fn known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is_ahead() {
+fn rebooted_campus_offers_its_seminar_to_a_presenter_whose_clock_is_ahead() {
     let mut network = stop_seminar(0);
     reboot_station(&mut network, CAMPUS, 0);
     reboot_station(&mut network, SUCCESSOR, HOUR_S);
@@ -250,4 +255,42 @@ fn older_disk_does_not_replace_the_description_under_a_clock_that_is_behind() {
     reboot_station(&mut network, LECTURER, -HOUR_S);
     set_clock_error(&mut network, LECTURER, &older_disk, -HOUR_S);
     assert_eq!(&*network.hosts[LECTURER].view.own_description, "Acoustics");
+}
+
+/// The successor's seminar clock lacks its downtime, and so its poll has the lower version.
+#[test]
+#[should_panic(expected = "the older poll is shown")]
+fn known_issue_poll_of_a_rebooted_presenter_yields_to_an_older_one_after_its_turn() {
+    let mut network = Network::start_with_entries();
+    network.ask_question(SUCCESSOR, "How?");
+    network.stop_station(SUCCESSOR);
+    network.advance_s(60);
+    network.open_poll(LECTURER);
+    for index in [LECTURER, CAMPUS, WITNESS] {
+        network.stop_station(index);
+    }
+    reboot_station(&mut network, SUCCESSOR, 0);
+    network.take_role(SUCCESSOR);
+    let id = network.open_poll(SUCCESSOR);
+    network.run_command(SUCCESSOR, Command::ReleaseFloor);
+    network.start_station(CAMPUS);
+    network.take_role(CAMPUS);
+    network.advance_s(15);
+    let poll = network.hosts[CAMPUS].view.poll.as_ref().unwrap();
+    assert_eq!(poll.id, id, "the older poll is shown");
+}
+
+#[test]
+fn clock_step_does_not_revive_an_end_that_a_later_seminar_has_replaced() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    network.advance_s(5);
+    let disk = reboot_station(&mut network, LECTURER, -60);
+    network.run_command(SUCCESSOR, Command::ReleaseFloor);
+    set_clock_error(&mut network, LECTURER, &disk, 0);
+    network.take_role(LECTURER);
+    network.assert_shown(&["Why?"], &[], None);
 }

@@ -176,8 +176,8 @@ fn only_a_user_s_release_ends_the_seminar_and_the_record_outlasts_it() {
         assert_eq!(seminar.get_view(LECTURER).poll_records[0].tally.counts, [1]);
         let listener = seminar.get_view(LISTENER);
         assert_eq!(
-            (listener.seminar.end_count, &*listener.title),
-            ((!is_shutdown).into(), "Optics")
+            (listener.seminar.ended_id.is_some(), &*listener.title),
+            (!is_shutdown, "Optics")
         );
     }
 }
@@ -189,7 +189,6 @@ fn campus_whose_outage_hid_the_next_presenter_dismisses_nothing() {
     seminar.network.is_listener_cut = true;
     seminar.take_role(LECTURER);
     seminar.advance_s(30);
-    assert!(seminar.get_view(LISTENER).seminar.is_over);
     seminar.network.is_listener_cut = false;
     seminar.run_command(LISTENER, Command::RequestFloor(MediaSet::default()));
     seminar.advance_s(10);
@@ -214,14 +213,16 @@ fn campus_whose_outage_hid_an_end_brings_no_question_to_the_next_seminar() {
     seminar.network.is_listener_cut = false;
     seminar.advance_s(15);
     let status = seminar.get_view(LISTENER).seminar;
-    assert_eq!((status.end_count, status.is_over), (1, false));
+    assert_eq!((status.ended_id.is_some(), status.is_ended), (true, false));
     assert_eq!(seminar.count_entries(LECTURER), (0, 0));
 }
 
 #[test]
 fn restarted_campus_returns_its_entries_only_after_its_user_acts() {
-    let mut seminar = Seminar::start_with_entries();
-    seminar.disks[LECTURER].clear();
+    let mut seminar = Seminar::start();
+    let old_disk = seminar.disks[LECTURER].clone();
+    seminar.enter_entries();
+    seminar.disks[LECTURER] = old_disk;
     for index in [LECTURER, LISTENER] {
         seminar.restart_station(index, 0);
     }
@@ -267,7 +268,7 @@ fn poll_that_is_opened_with_an_empty_disk_and_a_slow_clock_is_the_newest() {
 
 #[test]
 fn presenter_with_an_empty_disk_does_not_clear_the_title() {
-    let mut seminar = Seminar::start();
+    let mut seminar = Seminar::start_with_entries();
     seminar.disks[LECTURER].clear();
     seminar.restart_station(LECTURER, 0);
     seminar.take_role(LECTURER);
@@ -329,6 +330,7 @@ fn pause_of_the_presenter_is_no_release() {
     seminar.network.stations[LECTURER].mark_release_unattended();
     seminar.run_command(LECTURER, Command::ReleaseFloor);
     seminar.advance_s(50);
+    seminar.take_role(LECTURER);
     for index in [LECTURER, LISTENER] {
         assert_eq!(seminar.get_view(index).questions.len(), 1);
     }
@@ -350,6 +352,7 @@ fn role_that_lapses_is_no_release_unlike_one_that_the_user_gives_up() {
         seminar.network.stations[LECTURER].mark_release_unattended();
         seminar.run_command(LECTURER, Command::ReleaseFloor);
         seminar.advance_s(50);
+        seminar.take_role(LECTURER);
         for index in [LECTURER, LISTENER] {
             assert_eq!(seminar.get_view(index).questions.len(), expected_count);
         }

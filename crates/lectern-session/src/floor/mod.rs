@@ -92,6 +92,11 @@ impl Floor {
         self.max_announcement_rate_bps = rate_bps;
     }
 
+    /// Returns the seminar that the description of each slot's recorded grant names.
+    pub fn list_seminar_ids(&self) -> [Option<SeminarId>; SLOT_COUNT] {
+        Slot::ALL.map(|slot| self.channel.get_slot(slot).grant.as_ref()?.seminar_id)
+    }
+
     /// Sets the seminar that this station's grant descriptions name.
     pub fn set_seminar_id(&mut self, id: Option<SeminarId>) {
         self.seminar_id = id;

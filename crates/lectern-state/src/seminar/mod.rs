@@ -1,355 +1,156 @@
-//! The state that the presenter decides and every station replicates: the queue, the replies, the
-//! poll and the directives.
+//! One station's copy of a seminar: the replicated state, and what only this station knows about it.
 
-mod lifetime;
-mod persistence;
+mod clock;
+pub(crate) mod entries;
+mod known;
+mod merge;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use lectern_types::limits::MAX_REPLY_BYTES;
-use lectern_types::{
-    ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, Slot,
-};
+use lectern_types::{LocalTime, QuestionId, SeminarId};
 use lectern_wire::state::{
-    Directives, ExpiredSeminar, Item, ItemKind, QuestionList, SeminarOrder, SeminarTag,
+    MAX_REMOVAL_COUNT, QueueEntry, Register, SeminarPoint, SeminarState, Version,
 };
+use serde::{Deserialize, Serialize};
 
-use crate::chair::{Chair, Reports};
-use crate::collector::Announcement;
-use crate::identity::Identity;
-use crate::polls::{AnnouncedPoll, Polls};
-use crate::questions::Questions;
-use crate::replies::Replies;
-use crate::title::Title;
-use crate::undo::UndoHistory;
-use crate::validation::check_rule;
+pub(crate) use self::clock::SeminarClock;
+pub(crate) use self::known::KnownSeminars;
+pub(crate) use self::merge::join_polls;
+pub use self::merge::merge_state;
 
-/// What this station announces as the presenter, other than the pointer and the focus areas.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Presentation {
-    pub directives: Directives,
-    pub queue: QuestionList,
-    pub poll: Option<AnnouncedPoll>,
-    pub replies: Arc<[Reply]>,
+/// The time without a presenter after which a station starts a seminar by default. It outlasts a reboot.
+pub(crate) const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The same for the time without a speaker, after a user has given up the presenter role.
+const SPEAKER_TIMEOUT: Duration = Duration::from_secs(45);
+/// The newest polls of a seminar whose answers are kept, in case one of them becomes current again.
+const MAX_ANSWERED_POLL_COUNT: usize = 4;
+
+/// When a station last heard a seminar running. It only picks that station's default choice.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    pub presenter_time: LocalTime,
+    /// The reading of the seminar's clock at `presenter_time`.
+    pub presenter_version: Version,
+    pub speaker_time: LocalTime,
+    /// Whether the last presenter's user gave up the role.
+    pub is_role_released: bool,
+    /// Whether this process has heard the seminar, and does not know it only from a disk.
+    pub is_heard: bool,
 }
 
-impl Presentation {
-    pub(crate) fn build_items(&self) -> [Item; 4] {
-        let poll = self.poll.as_ref();
-        [
-            Item::Queue(self.queue.clone()),
-            Item::Poll(poll.map(|announced| announced.poll.clone())),
-            Item::Answers(poll.and_then(|announced| announced.answers.clone())),
-            Item::Replies(self.replies.clone()),
-        ]
+impl Activity {
+    /// Returns the reading of the seminar's clock when its presenter, or after a release any speaker, was last heard.
+    pub(crate) fn get_last_version(&self) -> Version {
+        let elapsed_ms = (self.speaker_time - self.presenter_time).as_millis() as u64;
+        Version(self.presenter_version.0 + u64::from(self.is_role_released) * elapsed_ms)
+    }
+
+    pub(crate) fn is_timed_out(&self, now: LocalTime) -> bool {
+        now - self.presenter_time >= PRESENTER_TIMEOUT
+            || self.is_role_released && now - self.speaker_time >= SPEAKER_TIMEOUT
     }
 }
 
-/// The end of an earlier seminar than the running one, which the presenter announces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum StaleEnd {
-    /// Its user ended that seminar under the same grant, so it takes no submission.
-    Original,
-    /// The end is from an earlier grant. The presenter starts a seminar when it learns of the running one.
-    Repeated,
-}
-
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Seminar {
-    pub questions: Questions,
-    pub polls: Polls,
-    pub replies: Replies,
-    pub title: Title,
-    pub identity: Identity,
-    /// The seminar that a timer ended last.
-    expired: ExpiredSeminar,
-    pub chair: Chair,
-    pub undo_history: UndoHistory,
-    /// The directives of the current presenter, which may be this station.
-    pub directives: Directives,
-    /// Whether the last presenter that was heard has ended the seminar.
-    pub is_ended: bool,
-    /// Whether a seminar has ended and no presenter has begun the next one.
-    pub is_over: bool,
-    /// The number of times that `is_over` was set.
-    end_count: u32,
-    /// Whether a seminar has ended since this process first had a presenter.
-    has_seen_end: bool,
-    is_presenting: bool,
-    pub stale_end: Option<StaleEnd>,
-    /// The presenter whose queue `questions` holds.
-    pub queue_author: Option<GrantId>,
-    /// Whether this process has heard another station present.
-    has_heard_presenter: bool,
+    pub id: SeminarId,
+    pub state: SeminarState,
+    pub clock: SeminarClock,
+    pub activity: Activity,
+    /// The removals that the last presenter announced, oldest first. A successor goes on announcing them.
+    pub removed_ids: Arc<[QuestionId]>,
+    /// Whether this station keeps a slot free whenever it presents the seminar.
+    pub slot_reservation: Register<bool>,
 }
 
 impl Seminar {
-    pub(crate) fn new(station_name: Arc<str>, seed: u64) -> Self {
+    /// Returns a seminar without state that is heard at `now`.
+    pub(crate) fn new(id: SeminarId, now: LocalTime) -> Self {
         Self {
-            questions: Questions::new(station_name.clone(), QuestionId(seed)),
-            polls: Polls::new(station_name, seed),
-            replies: Replies::default(),
-            title: Title::default(),
-            identity: Identity {
-                next_id: seed.reverse_bits(),
-                ..Default::default()
+            id,
+            state: SeminarState::default(),
+            clock: SeminarClock::new(now, Version::default()),
+            activity: Activity {
+                presenter_time: now,
+                presenter_version: Version::default(),
+                speaker_time: now,
+                is_role_released: false,
+                is_heard: true,
             },
-            expired: ExpiredSeminar::default(),
-            chair: Chair::new((seed >> 32) as u32),
-            undo_history: UndoHistory::default(),
-            directives: Directives::default(),
-            is_ended: false,
-            is_over: false,
-            end_count: 0,
-            has_seen_end: false,
-            is_presenting: false,
-            stale_end: None,
-            queue_author: None,
-            has_heard_presenter: false,
+            removed_ids: Arc::default(),
+            slot_reservation: Register::default(),
         }
     }
 
-    /// Returns whether the presenter lacks a question, a withdrawal or an answer of this station's user.
-    pub(crate) fn has_own_submissions(&self) -> bool {
-        (self.questions.has_own_submissions() || self.polls.has_pending_answer()) && !self.is_ended
+    pub(crate) fn is_ended(&self) -> bool {
+        self.state.lifecycle.end.is_some()
     }
 
-    /// Returns the number of entries and removals that an earlier presenter had and this one lacks.
-    pub(crate) fn count_orphans(&self) -> usize {
-        if self.is_over {
-            return 0;
-        }
-        if self.stale_end.is_some() {
-            return self.questions.iter_orphans().count()
-                + self.replies.replies.len()
-                + usize::from(self.polls.get_shown_poll().is_some());
-        }
-        let other_count =
-            self.replies.count_orphans() + usize::from(self.title.get_offer().is_some());
-        self.questions.iter_orphans().count()
-            + self.questions.count_stale_questions()
-            + self.polls.count_orphans()
-            + other_count
+    pub(crate) fn is_draft(&self) -> bool {
+        !self.state.lifecycle.is_confirmed
     }
 
-    /// Returns the rank that follows the tag of this station's submissions, if the presenter needs it.
-    pub(crate) fn get_submitted_rank(&self) -> Option<u32> {
-        match self.stale_end {
-            Some(StaleEnd::Repeated) => self.identity.get_highest_rank(),
-            _ => self.identity.continued_rank,
+    /// Returns the seminar and the reading of its clock at `now`.
+    pub(crate) fn get_point(&self, now: LocalTime) -> SeminarPoint {
+        SeminarPoint {
+            id: self.id,
+            version: self.clock.read_version(now),
         }
     }
 
-    pub(crate) fn get_floor_policy(&self) -> FloorPolicy {
-        let called_id = self.directives.called_id;
-        let is_called = called_id.is_some_and(|id| self.questions.is_own_open_question(id));
-        FloorPolicy {
-            is_called,
-            is_other_called: called_id.is_some() && !is_called,
-            is_slot_reserved: self.directives.is_slot_reserved,
-            is_former_presenter: false,
+    /// Merges `part`, and advances the clock past its writes.
+    pub(crate) fn merge_part(&mut self, now: LocalTime, part: &SeminarState) {
+        let poll_count = self.state.polls.len();
+        merge_state(&mut self.state, part);
+        (self.clock).observe_version(now, entries::find_max_version(part));
+        if self.state.polls.len() > poll_count {
+            self.discard_answers(MAX_ANSWERED_POLL_COUNT);
         }
     }
 
-    pub(crate) fn check_not_ended(&self) -> Result<(), CommandError> {
-        (!self.is_closed())
-            .then_some(())
-            .ok_or(CommandError::SeminarEnded)
+    /// Returns `value` as a write that outranks every known one.
+    pub(crate) fn build_write<T>(&mut self, now: LocalTime, value: T) -> Register<T> {
+        let version = self.clock.draw_version(now);
+        Register { version, value }
     }
 
-    /// Withdraws an own question or, as the presenter, dismisses any question.
-    pub(crate) fn dismiss_question(
-        &mut self,
-        id: QuestionId,
-        is_presenter: bool,
-    ) -> Result<(), CommandError> {
-        if is_presenter {
-            let queue = &self.questions.queue().questions;
-            self.undo_history
-                .record_dismissal(queue, |other_id| other_id == id);
+    /// Records that a presenter's summary was sent or arrived at `time`.
+    pub(crate) fn record_presenter(&mut self, time: LocalTime) {
+        if !self.is_ended() {
+            self.activity = Activity {
+                presenter_time: time,
+                presenter_version: self.clock.read_version(time),
+                speaker_time: time,
+                is_role_released: false,
+                is_heard: true,
+            };
         }
-        self.questions.dismiss_question(id, is_presenter)
     }
 
-    /// Carries out an action of the presenter. `find_speaker` returns another holder's grant.
-    pub(crate) fn handle_command(
-        &mut self,
-        command: ChairCommand,
-        find_speaker: impl Fn(Slot) -> Option<GrantId>,
-    ) -> Result<(), CommandError> {
-        match command {
-            ChairCommand::CallOn(id) => {
-                id.map(|id| self.find_question(id)).transpose()?;
-                self.chair.directives.called_id = id;
+    /// Makes the removal of each of the questions `ids`, if it has one, one of the announced removals.
+    pub(crate) fn announce_removals(&mut self, ids: impl Iterator<Item = QuestionId>) {
+        let entries = ids.filter_map(|id| self.state.questions.get(&id.get_key()));
+        let new_ids = Vec::from_iter(entries.filter_map(|entry| match entry {
+            QueueEntry::Removed(id) if !self.removed_ids.contains(id) => Some(*id),
+            _ => None,
+        }));
+        if !new_ids.is_empty() {
+            let ids = [&*self.removed_ids, &new_ids].concat();
+            self.removed_ids = ids[ids.len().saturating_sub(MAX_REMOVAL_COUNT)..].into();
+        }
+    }
+
+    /// Forgets the answers to all but the newest `kept_count` polls. Their presenters keep records of them.
+    fn discard_answers(&mut self, kept_count: usize) {
+        let polls = self.state.polls.iter();
+        let mut polls = Vec::from_iter(polls.map(|(&id, poll)| (poll.version, id)));
+        polls.sort();
+        for (_, id) in polls.into_iter().rev().skip(kept_count) {
+            if !self.state.polls[&id].answers.is_empty() {
+                let poll = Arc::make_mut(&mut self.state.polls).entry(id);
+                poll.and_modify(|poll| poll.answers = Arc::default());
             }
-            ChairCommand::AskSpeaker(slot, action) => {
-                let grant = find_speaker(slot).ok_or(CommandError::NoSuchHolder(slot))?;
-                self.chair.ask_speaker(grant, action);
-            }
-            ChairCommand::ReserveSlot(is_reserved) => {
-                self.chair.directives.is_slot_reserved = is_reserved;
-                self.chair.is_reservation_entered = true;
-            }
-            ChairCommand::SetSeminarEnded(is_ended) => {
-                self.chair.directives.is_ended = is_ended;
-                self.chair.directives.is_end_repeated &= is_ended;
-                self.chair.directives.is_slot_reserved &= !is_ended;
-            }
-            ChairCommand::OpenPoll {
-                kind,
-                question,
-                options,
-            } => {
-                self.check_not_ended()?;
-                self.polls.open_poll(kind, question, options)?;
-            }
-            ChairCommand::SetPollPhase(id, phase) => self.polls.set_phase(id, phase)?,
-            ChairCommand::ReplyToQuestion(id, text) => {
-                lectern_types::check_text_length("the reply", &text, MAX_REPLY_BYTES)?;
-                check_rule(!text.trim().is_empty(), "the reply is empty")?;
-                let question = self.find_question(id)?.clone();
-                self.replies.append_reply(Reply { question, text });
-                self.dismiss_question(id, true)?;
-            }
-            ChairCommand::ClearQuestions(ids) => {
-                let queue = &self.questions.queue().questions;
-                let ids = ids.unwrap_or_default();
-                self.undo_history
-                    .record_dismissal(queue, |id| ids.contains(&id));
-                let queued_ids = queue.iter().map(|question| question.id);
-                let ids = Vec::from_iter(queued_ids.filter(|id| ids.contains(id)));
-                self.questions.remove_questions(&ids);
-            }
-            ChairCommand::UndoDismissal => self.undo_history.undo_dismissal(&mut self.questions)?,
         }
-        Ok(())
-    }
-
-    /// Prepares the own copies for being the presenter's.
-    pub(crate) fn start_presenting(&mut self) {
-        self.update_own_identity();
-        self.questions.start_presenting();
-        self.polls.start_presenting();
-        self.replies.start_presenting();
-        self.questions.apply_local_submissions();
-    }
-
-    /// Ranks the seminar above the `rank` that it had at a station with `tag`, or stops repeating an end
-    /// that preceded that station's seminar. Only the presenter calls this.
-    pub(crate) fn apply_continued_rank(&mut self, tag: SeminarTag, rank: Option<u32>) {
-        let directives = &mut self.chair.directives;
-        if rank.is_some() && directives.is_end_repeated {
-            (directives.is_ended, directives.is_end_repeated) = (false, false);
-            return self.start_presenting();
-        }
-        if let Some(rank) = rank.filter(|_| self.is_running() && self.identity.includes_id(tag.id))
-        {
-            self.identity.raise_rank_above(rank);
-        }
-    }
-
-    /// Merges a station's submission, unless `tag` names another seminar. Only the presenter calls this.
-    pub(crate) fn apply_submission(&mut self, tag: Option<SeminarTag>, item: &Item) {
-        // A sender that has not heard the end may deliver the same entry to a later seminar, so it is not dismissed.
-        if self.chair.directives.is_ended
-            || tag.is_none_or(|tag| !self.identity.includes_id(tag.id))
-        {
-            return;
-        }
-        match item {
-            Item::Submissions(list) => _ = self.questions.apply_submissions(list),
-            Item::PollOffer(Some(offer)) => self.polls.apply_offer(offer),
-            Item::PollSubmission(Some(submission)) => self.polls.apply_submission(submission),
-            Item::ReplyChanges(changes) => self.replies.apply_changes(changes),
-            Item::TitleOffer(Some(offer)) => self.title.apply_offer(offer),
-            _ => {}
-        }
-    }
-
-    /// Applies the speakers' `reports`, and returns what this station announces as presenter.
-    pub(crate) fn update_as_presenter(&mut self, reports: &Reports) -> Presentation {
-        if self.chair.directives.is_ended {
-            self.end_seminar();
-        }
-        self.follow_returned_entries();
-        self.chair.update_requests(reports);
-        self.update_call(reports);
-        self.directives = self.chair.directives;
-        (self.directives.seminar, self.directives.lineage) = self.identity.current.unzip();
-        let poll = self.polls.announce_poll();
-        self.directives.order = Some(SeminarOrder {
-            poll: poll.as_ref().map(|announced| announced.order),
-        });
-        Presentation {
-            directives: self.directives,
-            queue: self.questions.queue().clone(),
-            poll,
-            replies: self.replies.replies.clone(),
-        }
-    }
-
-    /// Adopts what another station announces as `presenter`, if there is one. `may_offer` is whether
-    /// this station may return entries.
-    pub(crate) fn follow_presenter(
-        &mut self,
-        presenter: Option<(GrantId, &Announcement)>,
-        may_offer: bool,
-    ) {
-        self.chair.handle_role_loss();
-        self.polls.handle_role_loss();
-        self.title.handle_role_loss();
-        self.is_presenting = false;
-        self.undo_history = UndoHistory::default();
-        (self.directives, self.stale_end) = Default::default();
-        let Some((grant, announcement)) = presenter else {
-            return;
-        };
-        self.stale_end = self.find_stale_end(&announcement.summary.directives);
-        if self.stale_end.is_some() {
-            // The presenter has no queue, so the questions are orphans.
-            return self.questions.set_queue(QuestionList::default());
-        }
-        self.directives = announcement.summary.directives;
-        self.follow_announced_identity();
-        // Only the change acts, since a later queue may arrive before the next summary.
-        match self.directives.is_ended {
-            true if self.is_ended => {}
-            true => self.apply_missed_end(),
-            false => self.replies.follow_presenter(announcement),
-        }
-        (self.title).follow_presenter(announcement, may_offer);
-        self.polls.follow_presenter(announcement);
-        if !announcement.is_item_pending(ItemKind::Queue) {
-            self.questions
-                .set_queue(match announcement.get_item(ItemKind::Queue) {
-                    Some(Item::Queue(queue)) => queue.clone(),
-                    _ => QuestionList::default(),
-                });
-            self.queue_author = Some(grant);
-        }
-        self.follow_returned_entries();
-    }
-
-    /// A call ends when its question leaves the queue or its station is on air, which lowers a hand.
-    fn update_call(&mut self, reports: &Reports) {
-        let Some(id) = self.chair.directives.called_id else {
-            return;
-        };
-        let mut reports = reports.iter().flatten();
-        let is_accepted = self.questions.is_own_open_question(id)
-            || reports.any(|(_, report)| report.accepted_call_id == Some(id));
-        match self.find_question(id) {
-            Ok(_) if !is_accepted => return,
-            Ok(question) if question.text.is_empty() => self.questions.remove_questions(&[id]),
-            _ => {}
-        }
-        self.chair.directives.called_id = None;
-    }
-
-    fn find_question(&self, id: QuestionId) -> Result<&Question, CommandError> {
-        let mut questions = self.questions.queue().questions.iter();
-        questions
-            .find(|question| question.id == id)
-            .ok_or(CommandError::NoSuchQuestion)
     }
 }

@@ -1,80 +1,81 @@
-//! The own description, and the title of the seminar.
+//! The own description, whose first line becomes the title of one seminar.
 
 use std::sync::Arc;
 
-use lectern_types::limits::MAX_DESCRIPTION_BYTES;
-use lectern_types::{CommandError, LocalTime};
-use lectern_wire::state::{Item, ItemKind};
+use lectern_types::limits::{MAX_DESCRIPTION_BYTES, MAX_TITLE_BYTES};
+use lectern_types::{CommandError, LocalTime, check_text_length};
+use lectern_wire::state::{Item, ItemKind, Register};
 
 use super::SoftState;
+use super::presenting::ExclusiveWrite;
 use crate::collector::Announcement;
-use crate::expiry::MAX_DETECTION_DELAY;
-use crate::title::extract_title;
+use crate::seminar::entries::build_title_part;
+
+#[derive(Debug, Default)]
+pub(super) struct DescriptionState {
+    /// Whether its first line has yet to become the title of a seminar.
+    pub is_title_pending: bool,
+    /// Whether the user has entered or discarded a description since the start.
+    is_entered: bool,
+    /// When the file was written from which it was restored.
+    write_time: Option<LocalTime>,
+}
 
 impl SoftState {
     /// Replaces the own session description.
     pub fn set_description(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
-        lectern_types::check_text_length("the description", &text, MAX_DESCRIPTION_BYTES)?;
-        if self.is_presenter() {
-            let unix_time_s = self.convert_to_unix_time(now);
-            self.seminar
-                .title
-                .enter_title(extract_title(&text), unix_time_s);
-        }
+        check_text_length("the description", &text, MAX_DESCRIPTION_BYTES)?;
+        let is_running = self.role.as_ref().is_some_and(|role| !role.has_ended);
         (
-            self.seminar.title.superseded_own_title,
-            self.has_entered_description,
-        ) = (None, true);
-        self.announcer
-            .set_items(now, [Item::Description(text.into())]);
+            self.description.is_title_pending,
+            self.description.is_entered,
+        ) = (!is_running, true);
+        if is_running {
+            self.write_title(now, extract_title(&text));
+        }
+        (self.announcer).set_items(now, [Item::Description(text.into())]);
         self.update_derived_state(now);
         Ok(())
     }
 
-    /// Sets the description that was stored at `store_time`, unless the user or a newer file has set one since.
+    /// Sets the description that was stored at `write_time`, unless the user or a newer file has set one since.
     pub(super) fn restore_description(
         &mut self,
         now: LocalTime,
-        text: Arc<str>,
-        store_time: LocalTime,
+        (text, is_title_pending): (Arc<str>, bool),
+        write_time: LocalTime,
     ) {
-        // A wall clock that is behind dates every file at `now`.
-        if self.has_entered_description
-            || (self.description_store_time)
-                .is_some_and(|time| time >= store_time || store_time >= now)
-        {
+        let description = &mut self.description;
+        if description.is_entered || description.write_time >= Some(write_time) {
             return;
         }
-        self.description_store_time = Some(store_time);
+        description.write_time = Some(write_time);
         // The title of a checkpoint is newer than that of an old disk.
-        if self.resumed_role.is_some() {
-            let title = &mut self.seminar.title;
-            title.superseded_own_title =
-                Some(extract_title(&text)).filter(|own| *own != title.text);
-        }
+        description.is_title_pending = is_title_pending && self.resumed_role.is_none();
         self.announcer.set_items(now, [Item::Description(text)]);
     }
 
-    /// A presenter without a description of its own goes on announcing its predecessor's title.
-    pub(super) fn update_title(&mut self, now: LocalTime) {
-        let is_abandoned = self.expiry_timers.is_role_released || self.seminar.is_over;
-        // The channel also looks idle until a restarted presenter has resumed its grant.
-        let is_idle = match self.resumed_role.is_some() && self.first_presenter_time.is_none() {
-            true => now - self.last_presenter_time >= MAX_DETECTION_DELAY,
-            false => self.is_channel_idle(),
-        };
-        if is_abandoned && is_idle {
-            self.seminar.title.clear_text();
+    /// Makes the first line of the description the title of the presented seminar, unless it has been a title.
+    pub(super) fn apply_pending_title(&mut self, now: LocalTime) {
+        if !self.get_role_mut().has_ended && std::mem::take(&mut self.description.is_title_pending)
+        {
+            let description = get_description(self.announcer.announcement());
+            if !description.is_empty() {
+                self.write_title(now, extract_title(&description));
+            }
         }
-        let description = get_description(self.announcer.announcement());
-        let unix_time_s = self.convert_to_unix_time(now);
-        let inherited_title = (self.is_presenter()).then(|| {
-            self.seminar
-                .title
-                .update_as_presenter(&description, unix_time_s)
-        });
-        self.announcer
-            .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
+    }
+
+    fn write_title(&mut self, now: LocalTime, value: Arc<str>) {
+        let role = self.get_role_mut();
+        role.is_title_reused = false;
+        if (role.exclusive_title.as_ref()).is_some_and(|write| write.value.value == value) {
+            return;
+        }
+        let version = self.draw_version(now);
+        let title = Register { version, value };
+        self.write_part(now, &build_title_part(Some(title.clone())));
+        self.get_role_mut().exclusive_title = Some(ExclusiveWrite::new(now, title));
     }
 }
 
@@ -83,4 +84,10 @@ pub(super) fn get_description(announcement: &Announcement) -> Arc<str> {
         Some(Item::Description(text)) => text.clone(),
         _ => Arc::default(),
     }
+}
+
+/// Returns the first line of `description`, truncated to [`MAX_TITLE_BYTES`].
+fn extract_title(description: &str) -> Arc<str> {
+    let prefix = &description[..description.floor_char_boundary(MAX_TITLE_BYTES)];
+    prefix.lines().next().unwrap_or_default().into()
 }

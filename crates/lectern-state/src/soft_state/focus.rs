@@ -10,16 +10,12 @@ use crate::validation::{check_focus_areas, check_point};
 
 impl SoftState {
     /// Moves or hides the pointer.
-    pub fn set_pointer(
-        &mut self,
-        now: LocalTime,
-        pointer: Option<Pointer>,
-    ) -> Result<(), CommandError> {
+    pub fn set_pointer(&mut self, pointer: Option<Pointer>) -> Result<(), CommandError> {
         pointer.map_or(Ok(()), |pointer| check_point(pointer.position))?;
         self.check_presenter()?;
         self.announcer
             .update_summary(|summary| summary.pointer = pointer);
-        self.update_derived_state(now);
+        self.update_pointer_view();
         Ok(())
     }
 

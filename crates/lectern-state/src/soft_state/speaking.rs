@@ -1,7 +1,7 @@
 //! The own sources, and the countdown that this station runs as a speaker.
 
 use lectern_types::{
-    CommandError, CountdownId, FloorStatus, LocalTime, MediaKind, MediaSet, Slot, SpeakerAction,
+    CommandError, CountdownId, LocalTime, MediaKind, MediaSet, Slot, SpeakerAction,
 };
 use lectern_wire::state::SpeakerReport;
 
@@ -80,7 +80,7 @@ impl SoftState {
             .grant()
             .filter(|_| !self.is_file_only);
         let summary = self.announcer.announcement().summary;
-        let directives = self.seminar.directives;
+        let directives = self.directives;
         let context = SpeakerContext {
             grant,
             has_audio: summary.sources.contains(MediaKind::Audio),
@@ -95,18 +95,13 @@ impl SoftState {
             }),
         };
         self.speaker.update_countdown(now, context);
-        let is_accepted = grant.is_some() && self.seminar.get_floor_policy().is_called;
-        let is_on_air = matches!(self.floor.floor_status, FloorStatus::OnAir(_));
-        let released_grant = (self.expiry_timers.last_presenter)
-            .filter(|_| self.expiry_timers.is_role_released && is_on_air);
+        let is_accepted = grant.is_some() && self.is_called();
+        let is_former_presenter = grant.is_some() && !self.is_presenter();
         let report = SpeakerReport {
             is_idle: self.speaker.is_idle(),
             is_file_only: self.is_file_only,
-            is_role_released: released_grant.is_some(),
-            released_nonce_bits: released_grant.map(|grant| grant.nonce as u32),
-            has_ended_seminar: !self.is_presenter()
-                && grant.is_some()
-                && grant == self.ending_grant,
+            is_role_released: is_former_presenter && grant == self.released_role_grant,
+            has_ended_seminar: is_former_presenter && grant == self.own_end.map(|(grant, _)| grant),
             accepted_call_id: directives.called_id.filter(|_| is_accepted),
             countdown: self.speaker.get_reported_countdown(),
         };

@@ -3,140 +3,174 @@
 use std::sync::Arc;
 
 use lectern_types::{
-    AnswerStatus, ChairView, Focus, HolderState, OwnAnswer, OwnQuestion, PollId, PollPhase,
-    QuestionStatus, Slot, StateView,
+    AnswerStatus, ChairView, FloorPolicy, Focus, HolderState, LocalTime, OwnAnswer, Poll, Question,
+    QuestionStatus, Reply, SeminarId, SeminarStatus, Slot, StateView,
 };
-use lectern_wire::state::Item;
+use lectern_wire::state::{Item, ItemKind, Lifecycle, Queue, QueueEntry, SeminarState};
 
 use super::SoftState;
 use super::description::get_description;
 use crate::collector::Announcement;
+use crate::poll_records::build_poll;
+use crate::seminar::entries::{find_shown_poll, list_newest_replies};
+use crate::seminar::{PRESENTER_TIMEOUT, Seminar, merge_state};
+
+/// The seminar as it is shown.
+#[derive(Default)]
+struct ShownSeminar {
+    id: Option<SeminarId>,
+    state: SeminarState,
+    questions: Vec<Question>,
+}
 
 impl SoftState {
-    pub(super) fn build_view(&self) -> StateView {
+    pub(super) fn build_view(&self, now: LocalTime) -> StateView {
         let (presenter, announcement) = self.get_presenter_announcement().unzip();
         let overlay = announcement
             .map(|announcement| (announcement.summary.pointer, build_focus(announcement)));
-        let presenter = presenter.filter(|&grant| {
-            self.floor
-                .presenter
-                .as_ref()
-                .is_some_and(|holder| holder.grant == grant)
-        });
+        let named_presenter = self.floor.presenter.as_ref().map(|holder| holder.grant);
+        let presenter = presenter.filter(|_| presenter == named_presenter);
         let ((pointer, focus), unechoed_overlay) = match presenter {
             Some(_) => (overlay.unwrap_or_default(), None),
             None => (Default::default(), overlay),
         };
-        let seminar = &self.seminar;
-        let confirmed = &self.storage.confirmed;
-        let is_ended = (confirmed.presentation.as_ref()).map_or(seminar.is_ended, |presentation| {
-            presentation.directives.is_ended
-        });
-        let (questions, replies, poll) = match &confirmed.presentation {
-            _ if is_ended => Default::default(),
-            Some(presentation) => (
-                presentation.queue.questions.clone(),
-                presentation.replies.clone(),
-                (presentation.poll.as_ref())
-                    .map(|announced| announced.poll.clone())
-                    .filter(|poll| poll.phase != PollPhase::Removed),
-            ),
-            None => (
-                seminar.questions.shown_questions().clone(),
-                seminar.replies.replies.clone(),
-                seminar.polls.get_shown_poll(),
-            ),
+        let ShownSeminar {
+            id,
+            state,
+            mut questions,
+        } = self.find_shown_seminar();
+        let seminar = self.build_status(now, id, state.lifecycle);
+        let title = state.title.clone().filter(|_| seminar.is_on_air);
+        let state = if seminar.is_ended {
+            SeminarState::default()
+        } else {
+            state
         };
-        let own_answer = poll
-            .as_ref()
-            .and_then(|poll| self.build_own_answer(poll.id));
-        let own_questions = self.build_own_questions();
+        questions.retain(|_| !seminar.is_ended);
+        let replies = list_newest_replies(&state).into_iter();
+        let poll = find_shown_poll(&state).map(|(id, poll)| build_poll(id, poll));
+        let own_questions = self.list_shown_own_questions(&questions);
+        let called_id = self.directives.called_id;
         // A withdrawal that is not being sent leaves its hand raised.
-        let mut floor_policy = seminar.get_floor_policy();
-        floor_policy.is_called |= own_questions.iter().any(|own| {
-            Some(own.question.id) == seminar.directives.called_id
-                && own.status == QuestionStatus::Queued
-        });
-        floor_policy.is_other_called &= !floor_policy.is_called;
-        floor_policy.is_former_presenter = self.interrupted_role.is_some() && !seminar.is_over;
+        let is_called = self.is_called()
+            || (own_questions.iter()).any(|own| {
+                Some(own.question.id) == called_id && own.status == QuestionStatus::Queued
+            });
+        let is_former_presenter = (self.interrupted_role.as_ref())
+            .is_some_and(|role| role.ended_id.is_none() && !seminar.is_ended);
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
-            // The status waits for the same write as `is_ended`. An end without that flag is a timeout.
-            seminar: match is_ended == seminar.is_ended {
-                true => seminar.build_status(),
-                false => self.view.seminar,
-            },
-            title: match self.is_channel_idle() {
-                true => Arc::default(),
-                false => seminar.title.text.clone(),
-            },
+            seminar,
+            title: title.unwrap_or_default().value,
             own_description: get_description(self.announcer.announcement()),
             pointer,
             focus,
             unechoed_overlay,
-            questions,
-            own_questions,
-            replies,
+            questions: questions.into(),
+            own_questions: own_questions.into(),
+            replies: replies.map(|reply| Reply::clone(&reply.value)).collect(),
             chair: ChairView {
-                called_id: seminar.directives.called_id,
-                floor_policy,
-                is_ended,
-                speakers: seminar.chair.build_speaker_states(&self.get_reports()),
+                called_id,
+                floor_policy: FloorPolicy {
+                    is_called,
+                    is_other_called: called_id.is_some() && !is_called,
+                    is_slot_reserved: self.directives.is_slot_reserved,
+                    is_former_presenter,
+                },
+                speakers: self.chair.build_speaker_states(&self.get_reports()),
                 own_countdown: self.speaker.countdown(),
                 own_countdown_end_time: self.speaker.get_end_time(),
-                undo_question_count: seminar.undo_history.get_question_count(),
+                undo_question_count: (self.role.as_ref())
+                    .map_or(0, |role| role.undo_history.get_question_count()),
             },
-            poll,
-            own_answer,
-            poll_records: confirmed.poll_records.clone(),
+            own_answer: poll.as_ref().and_then(|poll| self.build_shown_answer(poll)),
+            poll: poll.map(Arc::new),
+            poll_records: self.storage.confirmed.poll_records.clone(),
         }
     }
 
-    /// A question is shown as queued only once it is stored.
-    fn build_own_questions(&self) -> Arc<[OwnQuestion]> {
-        let stored_ids = &self.storage.confirmed.own_question_ids;
-        let mut own_questions = self.seminar.questions.own_questions().to_vec();
-        for own in &mut own_questions {
-            let is_stored = stored_ids
-                .iter()
-                .any(|id| id.is_same_question(own.question.id));
-            let is_listed = self
-                .seminar
-                .questions
-                .shown_questions()
-                .contains(&own.question);
-            own.status = match own.status {
-                QuestionStatus::Queued if !is_stored && self.has_used_channel => {
-                    QuestionStatus::Sending
-                }
-                QuestionStatus::Sending if !self.has_used_channel => QuestionStatus::Stored,
-                // A withdrawal from before a restart is not sent until the user uses the channel.
-                QuestionStatus::Dismissed
-                    if !self.has_used_channel
-                        && is_listed
-                        && !self.student_withdrawal_ids.contains(&own.question.id) =>
-                {
-                    QuestionStatus::Queued
-                }
-                status => status,
+    /// Updates the view after a change of nothing but a pointer, which is by far the most frequent one.
+    pub(super) fn update_pointer_view(&mut self) {
+        let announcement = self.get_presenter_announcement();
+        let pointer = announcement.and_then(|(_, announcement)| announcement.summary.pointer);
+        let shown_pointer = match &mut self.view.unechoed_overlay {
+            Some((shown_pointer, _)) => shown_pointer,
+            None => &mut self.view.pointer,
+        };
+        self.is_view_changed |= std::mem::replace(shown_pointer, pointer) != pointer;
+    }
+
+    /// Returns when questions are accepted again for the seminar that follows an ended one.
+    pub(super) fn get_reopening_time(&self) -> Option<LocalTime> {
+        Some(self.off_air_time? + PRESENTER_TIMEOUT)
+    }
+
+    fn build_status(
+        &self,
+        now: LocalTime,
+        id: Option<SeminarId>,
+        lifecycle: Lifecycle,
+    ) -> SeminarStatus {
+        let is_ended = lifecycle.end.is_some();
+        let predecessor_id = lifecycle.predecessor.map(|predecessor| predecessor.id);
+        let ended_id = id.filter(|_| is_ended).or(predecessor_id);
+        SeminarStatus {
+            id: id.filter(|_| lifecycle.is_confirmed),
+            draft_id: id.filter(|_| !lifecycle.is_confirmed),
+            is_on_air: self.current_id.is_some() && self.off_air_time.is_none(),
+            is_ended,
+            is_closed: is_ended && self.get_reopening_time().is_none_or(|time| now < time),
+            ended_id,
+        }
+    }
+
+    /// A presenter shows what it has stored. Any other station shows its own state, and of the questions
+    /// those that the presenter lists, because only those can be answered or removed.
+    fn find_shown_seminar(&self) -> ShownSeminar {
+        if let Some(presentation) = &self.storage.confirmed.presentation {
+            return ShownSeminar {
+                id: Some(presentation.seminar_id),
+                state: presentation.state.clone(),
+                questions: list_questions(&presentation.queue, |_| true),
             };
         }
-        own_questions.into()
+        let Some(seminar) = self.get_current_seminar() else {
+            return ShownSeminar::default();
+        };
+        if let Some((_, announcement)) = self.get_presenter_announcement()
+            && self.has_presenter_missed_end()
+        {
+            return select_new_entries(seminar, announcement, &self.heard.queue);
+        }
+        let is_open = |question: &Question| {
+            let entry = seminar.state.questions.get(&question.id.get_key());
+            entry.is_none_or(
+                |entry| matches!(entry, QueueEntry::Open(own) if own.value.id == question.id),
+            )
+        };
+        let mut state = seminar.state.clone();
+        if !self.heard.has_poll_arrived {
+            state.polls = Arc::default();
+        }
+        ShownSeminar {
+            id: Some(seminar.id),
+            state,
+            questions: list_questions(&self.heard.queue, is_open),
+        }
     }
 
     /// An answer is shown as counted only once it is stored as counted.
-    fn build_own_answer(&self, poll_id: PollId) -> Option<OwnAnswer> {
-        let polls = &self.seminar.polls;
-        polls.get_shown_poll().filter(|poll| poll.id == poll_id)?;
-        let mut answer = polls.get_own_answer()?;
+    fn build_shown_answer(&self, poll: &Poll) -> Option<OwnAnswer> {
+        let mut answer = self.build_own_answer(poll)?;
         let stored_answer = self.storage.confirmed.own_answer.as_ref();
         let stored_answer =
-            stored_answer.and_then(|(id, answer)| (*id == poll_id).then_some(answer));
+            stored_answer.and_then(|(id, answer)| (*id == poll.id).then_some(answer));
         answer.status = match answer.status {
-            AnswerStatus::Counted if stored_answer == Some(&answer) => AnswerStatus::Counted,
-            AnswerStatus::Counted if self.has_used_channel => AnswerStatus::Sending,
-            AnswerStatus::Counted => return stored_answer.cloned(),
+            AnswerStatus::Counted if stored_answer == Some(&answer) || !self.has_used_channel => {
+                AnswerStatus::Counted
+            }
+            AnswerStatus::Counted => AnswerStatus::Sending,
             AnswerStatus::Sending if !self.has_used_channel => AnswerStatus::Stored,
             status => status,
         };
@@ -153,6 +187,52 @@ impl SoftState {
             is_presenter_requested: announcement.summary.is_presenter_requested,
             description: get_description(announcement),
         })
+    }
+}
+
+fn list_questions(queue: &Queue, is_shown: impl Fn(&Question) -> bool) -> Vec<Question> {
+    let questions = queue.questions.iter().map(|listed| &*listed.value);
+    questions
+        .filter(|question| is_shown(question))
+        .cloned()
+        .collect()
+}
+
+/// Returns what a presenter that missed the end of `seminar` announces, without the entries from before that end.
+fn select_new_entries(
+    seminar: &Seminar,
+    announcement: &Announcement,
+    last_queue: &Queue,
+) -> ShownSeminar {
+    let (old, mut state) = (&seminar.state, SeminarState::default());
+    for kind in [ItemKind::TitleAndPoll, ItemKind::Replies] {
+        merge_state(
+            &mut state,
+            &announcement.get_state_item(kind).unwrap_or_default(),
+        );
+    }
+    let directives = &announcement.summary.directives;
+    (state.title).take_if(|title| {
+        Some(title.version) != directives.exclusive_title_version
+            && Some(title.version) <= old.lifecycle.end
+    });
+    Arc::make_mut(&mut state.replies).retain(|key, reply| {
+        !old.questions.contains_key(key) && Some(reply.version) > old.lifecycle.end
+    });
+    Arc::make_mut(&mut state.polls).retain(|&id, poll| {
+        !old.polls.contains_key(&id)
+            && (Some(id) == directives.exclusive_poll_id || Some(poll.version) > old.lifecycle.end)
+    });
+    let is_new = |question: &Question| !old.questions.contains_key(&question.id.get_key());
+    let questions = match announcement.get_item(ItemKind::Queue) {
+        Some(Item::Queue(queue)) => list_questions(queue, is_new),
+        _ if announcement.is_item_pending(ItemKind::Queue) => list_questions(last_queue, is_new),
+        _ => Vec::new(),
+    };
+    ShownSeminar {
+        id: None,
+        state,
+        questions,
     }
 }
 

@@ -59,7 +59,7 @@ fn state_arrives_in_time_and_within_budget_under_a_1000_hz_pointer() {
         let limit_ms = 3000 + (description_bytes + area_count * label_bytes) / 4;
         for step in 0..limit_ms - fade_allowance_ms {
             network.stations[0]
-                .set_pointer(network.now, build_pointer(step))
+                .set_pointer(build_pointer(step))
                 .unwrap();
             network.advance_ms(1);
         }
@@ -116,7 +116,7 @@ fn reordering_never_moves_the_pointer_backwards() {
     let mut previous_x = 0;
     for step in 0..3000 {
         network.stations[0]
-            .set_pointer(network.now, build_pointer(step.min(2000)))
+            .set_pointer(build_pointer(step.min(2000)))
             .unwrap();
         network.advance_ms(1);
         let x = network.views[1]
@@ -131,9 +131,7 @@ fn reordering_never_moves_the_pointer_backwards() {
 #[test]
 fn earlier_presenters_state_is_never_shown() {
     let mut network = Network::new(4);
-    network.stations[0]
-        .set_pointer(network.now, build_pointer(5))
-        .unwrap();
+    network.stations[0].set_pointer(build_pointer(5)).unwrap();
     network.stations[0]
         .set_focus(network.now, build_areas(2, "a"), SceneId(0))
         .unwrap();
@@ -173,7 +171,7 @@ fn invalid_input_is_refused_and_changes_nothing() {
     let mut network = Network::new(2);
     let (now, scene) = (network.now, SceneId(0));
     assert_eq!(
-        network.stations[1].set_pointer(now, build_pointer(1)),
+        network.stations[1].set_pointer(build_pointer(1)),
         Err(CommandError::NotPresenter)
     );
     let presenter = &mut network.stations[0];
@@ -187,16 +185,13 @@ fn invalid_input_is_refused_and_changes_nothing() {
         presenter.set_description(now, "d".repeat(MAX_DESCRIPTION_BYTES + 1)),
         presenter.set_focus(now, build_areas(MAX_FOCUS_AREA_COUNT + 1, ""), scene),
         presenter.set_focus(now, build_areas(1, &"l".repeat(MAX_LABEL_BYTES + 1)), scene),
-        presenter.set_pointer(
-            now,
-            Some(Pointer {
-                position: Point {
-                    x: 0,
-                    y: MAX_COORDINATE + 1,
-                },
-                scene,
-            }),
-        ),
+        presenter.set_pointer(Some(Pointer {
+            position: Point {
+                x: 0,
+                y: MAX_COORDINATE + 1,
+            },
+            scene,
+        })),
         presenter.ask_question(now, "q".repeat(MAX_QUESTION_BYTES + 1)),
         presenter.ask_question(now, "語".repeat(MAX_QUESTION_BYTES / 3 + 10)),
     ];
@@ -215,7 +210,7 @@ fn invalid_input_is_refused_and_changes_nothing() {
 }
 
 #[test]
-fn title_survives_a_hand_over_but_not_the_end_of_the_seminar() {
+fn title_survives_a_hand_over_but_does_not_enter_the_next_seminar() {
     let mut network = Network::new(4);
     let assert_title = |network: &mut Network, expected_title: &str| {
         network.advance_ms(2000);
@@ -238,6 +233,7 @@ fn title_survives_a_hand_over_but_not_the_end_of_the_seminar() {
     assert_title(&mut network, &title);
 
     network.release_floor(1);
+    network.advance_ms(45_000);
     network.set_floor(&[2], Some(2));
     assert_title(&mut network, "");
 }

@@ -213,12 +213,12 @@ fn end_closes_every_question_and_the_next_seminar_inherits_none() {
         Err(CommandError::SeminarEnded)
     );
     network.set_floor(&[], None);
-    assert!(network.views.iter().all(|view| view.chair.is_ended));
+    assert!(network.views.iter().all(|view| view.seminar.is_ended));
 
     network.set_floor(&[1, 2, 3], Some(1));
     network.advance_ms(2000);
     assert_queue(&network, &[]);
     for view in &network.views {
-        assert!(!view.chair.is_ended && !view.chair.floor_policy.is_slot_reserved);
+        assert!(!view.seminar.is_ended && !view.chair.floor_policy.is_slot_reserved);
     }
 }

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod chairing;
+mod merge;
 mod network;
 mod polls;
 mod questions;

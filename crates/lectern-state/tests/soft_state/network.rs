@@ -55,6 +55,7 @@ impl Network {
             sequence: 0,
             rng: ChaCha8Rng::seed_from_u64(station_count),
         };
+        (network.stations[0].choose_seminar(SeminarChoice::New)).unwrap();
         network.set_floor(&[0], Some(0));
         network
     }

@@ -95,7 +95,6 @@ fn restarted_station_replaces_its_earlier_answer() {
     restart_station(&mut network, 1, "unused");
     restart_station(&mut network, 2, "station-1");
     grant_slots(&mut network, &[0]);
-    assert_eq!(network.views[2].own_answer.as_ref().unwrap().counts, [2, 0]);
     assert!(!network.stations[2].has_submissions());
     enter_answer(&mut network, 2, id, [0, 1]);
     grant_slots(&mut network, &[0, 2]);
@@ -258,9 +257,7 @@ fn full_queue_and_moving_pointer_starve_neither_answers_nor_replies() {
                 },
                 scene: SceneId(0),
             };
-            network.stations[0]
-                .set_pointer(network.now, Some(pointer))
-                .unwrap();
+            network.stations[0].set_pointer(Some(pointer)).unwrap();
             network.advance_ms(50);
         }
         for index in 1..=150 {

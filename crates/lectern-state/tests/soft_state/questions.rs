@@ -18,6 +18,7 @@ fn grant_slot_to_asker(network: &mut Network, presenter_index: usize) {
 
 fn queue_question() -> (Network, QuestionId) {
     let mut network = Network::new(8);
+    network.advance_ms(1000);
     network.stations[ASKER]
         .ask_question(network.now, "Why?".into())
         .unwrap();
@@ -66,7 +67,7 @@ fn asker_resubmits_to_a_restarted_presenter() {
     network.stations[1] = SoftState::new("restarted".into(), network.now, 1);
     network.set_floor(&[1], Some(1));
     network.advance_ms(1000);
-    assert_queue(&network, &[], QuestionStatus::Sending);
+    assert!(network.views.iter().all(|view| view.questions.is_empty()));
     grant_slot_to_asker(&mut network, 1);
     assert_queue(&network, &["Why?"], QuestionStatus::Queued);
 }
@@ -104,7 +105,7 @@ fn next_holder_or_presenter_restores_orphaned_questions_in_order() {
     for presenter_index in [0, 1] {
         let (mut network, expected) = orphan_questions();
         network.set_floor(&[0, 1], Some(presenter_index));
-        network.advance_ms(10_000);
+        (0..10).for_each(|_| network.advance_ms(1000));
         assert!(network.views.iter().all(|view| *view.questions == expected));
 
         network.stations[presenter_index]
@@ -194,16 +195,16 @@ fn question_waits_for_a_presenter_and_then_arrives_as_a_submission_body() {
 }
 
 #[test]
-fn queue_expires_after_the_seminar() {
+fn queue_outlasts_any_silence_but_does_not_enter_the_next_seminar() {
     let (mut network, _) = queue_question();
     network.set_floor(&[], None);
     network.advance_ms(15 * 60 * 1000);
-    assert!(
-        network
-            .views
-            .iter()
-            .all(|view| view.questions.is_empty() && view.own_questions.is_empty())
-    );
+    assert_queue(&network, &["Why?"], QuestionStatus::Queued);
+    network.set_floor(&[1], Some(1));
+    network.advance_ms(10_000);
+    for view in &network.views {
+        assert!(view.questions.is_empty() && view.own_questions.is_empty());
+    }
 }
 
 /// Replaces the newest question of the queue every `interval_ms`, and asserts that every station
@@ -282,8 +283,10 @@ fn station_that_missed_the_end_of_a_seminar_does_not_bring_its_questions_back() 
     let asker = std::mem::replace(&mut network.stations[ASKER], stand_in);
     network.release_floor(0);
     network.advance_ms(60_000);
-    network.stations[ASKER] = asker;
+    (network.stations[ASKER], network.nonce) = (asker, 8);
     network.set_floor(&[1, ASKER], Some(1));
-    network.advance_ms(3000);
-    assert_queue(&network, &[], QuestionStatus::Dismissed);
+    network.advance_ms(10_000);
+    for view in &network.views {
+        assert!(view.questions.is_empty() && view.own_questions.is_empty());
+    }
 }

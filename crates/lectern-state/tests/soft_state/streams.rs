@@ -59,7 +59,7 @@ fn assert_stream_arrives(description_bytes: usize, question_count: usize, area_c
         ask_question(&mut network, 0);
         for index in 0..STEP_MS / 10 {
             network.stations[0]
-                .set_pointer(network.now, build_pointer(index))
+                .set_pointer(build_pointer(index))
                 .unwrap();
             network.advance_ms(10);
         }

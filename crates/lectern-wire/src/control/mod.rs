@@ -20,6 +20,8 @@ pub use short_grant::{
 };
 pub use table::{RelayedGrant, SilentPresenter, TableEntry};
 
+use crate::field::write_field;
+use crate::state::SeminarPoint;
 use crate::{PacketKind, ParseError, Reader};
 
 const RELEASE_TYPE: u8 = 0;
@@ -27,7 +29,9 @@ const ANNOUNCEMENT_TYPE: u8 = 1;
 const SCHEDULE_TYPE: u8 = 2;
 /// In the byte that may follow the type of a release.
 const UNATTENDED_FLAG: u8 = 1;
-const ENDING_FLAG: u8 = 2;
+/// The type and the flags of a release, which its fields follow.
+const RELEASE_HEADER_BYTES: usize = 2;
+const END_FIELD: u8 = 2;
 
 /// The body of a [`PacketKind::Control`] packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,25 +86,33 @@ pub fn is_user_release(kind: PacketKind, body: &[u8]) -> bool {
         && body.get(1).is_none_or(|flags| flags & UNATTENDED_FLAG == 0)
 }
 
-/// Marks the `body` of a [`Control::Release`] as one that no user asked for, so that it ends no seminar.
+/// Marks the `body` of a [`Control::Release`] as one that no user asked for.
 pub fn mark_unattended_release(body: &mut Vec<u8>) {
-    set_release_flag(body, UNATTENDED_FLAG);
+    body.resize(body.len().max(RELEASE_HEADER_BYTES), 0);
+    body[1] |= UNATTENDED_FLAG;
 }
 
-/// Returns whether a packet of `kind` is a [`Control::Release`] of a presenter that has ended its seminar.
-pub fn is_ending_release(kind: PacketKind, body: &[u8]) -> bool {
-    kind == PacketKind::Control
-        && matches!(body, [RELEASE_TYPE, flags, ..] if flags & ENDING_FLAG != 0)
+/// Returns the end of a seminar that a packet of `kind` states, if it is a [`Control::Release`].
+pub fn read_released_end(
+    kind: PacketKind,
+    body: &[u8],
+) -> Result<Option<SeminarPoint>, ParseError> {
+    let fields = body
+        .get(RELEASE_HEADER_BYTES..)
+        .filter(|_| is_release(kind, body));
+    let mut reader = Reader::new(fields.unwrap_or_default());
+    while let Some((field_type, mut value)) = reader.read_field()? {
+        if field_type == END_FIELD {
+            return SeminarPoint::read(&mut value).map(Some);
+        }
+    }
+    Ok(None)
 }
 
-/// Marks the `body` of a [`Control::Release`] as that of a presenter that has ended its seminar.
-pub fn mark_ending_release(body: &mut Vec<u8>) {
-    set_release_flag(body, ENDING_FLAG);
-}
-
-fn set_release_flag(body: &mut Vec<u8>, flag: u8) {
-    body.resize(2, 0);
-    body[1] |= flag;
+/// Adds the `end` of a seminar to the `body` of a [`Control::Release`].
+pub fn write_released_end(body: &mut Vec<u8>, end: SeminarPoint) {
+    body.resize(body.len().max(RELEASE_HEADER_BYTES), 0);
+    write_field(body, END_FIELD, |value| end.write(value));
 }
 
 /// Reads a one-byte index into `variants`. `field_name` names the field in the error.

@@ -3,7 +3,8 @@
 use bytes::BufMut;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 
-use super::item::{QuestionList, write_question};
+use super::question::{Queue, write_versioned_question};
+use crate::field::write_varint;
 use crate::{ParseError, Reader};
 
 /// Names the questions of the previous queue with which a version begins.
@@ -20,7 +21,7 @@ pub struct CompactionHint {
 
 impl CompactionHint {
     /// Describes `version`, which encodes `new_queue` and follows `old_queue`.
-    pub fn new(version: u32, old_queue: &QuestionList, new_queue: &QuestionList) -> Self {
+    pub fn new(version: u32, old_queue: &Queue, new_queue: &Queue) -> Self {
         let mut hint = Self {
             version,
             question_count: new_queue.questions.len() as u8,
@@ -37,16 +38,17 @@ impl CompactionHint {
     }
 
     /// Returns the first bytes of the version, unless the sender's previous queue was not `old_queue`.
-    pub fn build_prefix(&self, old_queue: &QuestionList) -> Option<Vec<u8>> {
+    pub fn build_prefix(&self, old_queue: &Queue) -> Option<Vec<u8>> {
         let prefix = self.encode_kept_questions(old_queue);
         (crc32fast::hash(&prefix) == self.checksum).then_some(prefix)
     }
 
-    fn encode_kept_questions(&self, old_queue: &QuestionList) -> Vec<u8> {
-        let mut bytes = vec![0, self.question_count];
+    fn encode_kept_questions(&self, old_queue: &Queue) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_varint(&mut bytes, self.question_count.into());
         for (index, question) in old_queue.questions.iter().enumerate() {
             if self.kept_bits[index / 8] >> (index % 8) & 1 != 0 {
-                write_question(&mut bytes, question);
+                write_versioned_question(&mut bytes, question);
             }
         }
         bytes

@@ -5,24 +5,31 @@ mod compaction;
 mod item;
 mod list;
 mod poll;
+mod question;
 mod seminar;
-mod stored;
+mod submission;
+
+/// The encodings of single values, from which a station also builds its state file.
+pub mod encoding {
+    pub use super::list::{read_flag, read_option, read_point, read_variant, write_option};
+    pub use super::poll::{read_counts, read_poll, write_poll};
+    pub use super::question::{read_ids, read_question, write_ids, write_question};
+}
 
 use bytes::BufMut;
-use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId, SeminarId};
+use lectern_types::{MediaSet, Pointer, SceneId, SeminarId};
 
-pub use chair::{Directives, PollOrder, SeminarOrder, SpeakerReport, SpeakerRequest};
+pub use chair::{Directives, SpeakerReport, SpeakerRequest};
 pub use compaction::CompactionHint;
-pub use item::{
-    Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
+pub use item::{Item, ItemKind, MAX_ITEM_BYTES, MAX_REPLY_COUNT};
+pub use poll::{
+    Acknowledgements, Answer, AnswerVersion, Ballot, PollContent, PollResult, PollState,
 };
-pub use poll::{Answer, AnswerList, PollOffer, PollSubmission};
-pub use seminar::{Predecessor, ReplyChanges, SeminarLineage, SeminarTag, TitleOffer, TitleOrder};
-pub use stored::{
-    EndedTitle, ExpiredSeminar, StoredPoll, StoredPolls, StoredQuestions, StoredSeminar,
-    StoredState, Vacancy,
-};
+pub use question::{AdmittedQuestion, MAX_REMOVAL_COUNT, Queue, QueueEntry};
+pub use seminar::{Lifecycle, Register, SeminarPoint, SeminarState, Version};
+pub use submission::{Offer, Submission};
 
+use self::list::{read_point, write_point};
 use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};
 
@@ -38,12 +45,17 @@ const PRESENTER_REQUEST_FLAG: u8 = 0x80;
 /// The stalled sources follow the source list in the flags.
 const STALLED_SHIFT: u8 = 3;
 const POINTER_FIELD: u8 = 0;
+const SEMINAR_FIELD: u8 = 1;
 
 /// The small, frequently repeated part of a holder's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     /// The seminar in which the holder speaks.
     pub seminar_id: Option<SeminarId>,
+    /// The reading of that seminar's clock when the summary is sent.
+    pub clock: Version,
+    /// The start and the end of that seminar.
+    pub lifecycle: Lifecycle,
     /// The source list.
     pub sources: MediaSet,
     /// Whether the holder announces the presenter's items.
@@ -150,6 +162,12 @@ fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
             value.put_u16(pointer.scene.0);
         });
     }
+    if (summary.clock, summary.lifecycle) != Default::default() {
+        write_field(body, SEMINAR_FIELD, |value| {
+            summary.clock.write(value);
+            summary.lifecycle.write(value);
+        });
+    }
     chair::write_chair_fields(body, &summary.directives, &summary.report);
 }
 
@@ -172,9 +190,11 @@ fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
                 position: read_point(&mut value)?,
                 scene: SceneId(value.read_u16()?),
             });
+        } else if field_type == SEMINAR_FIELD {
+            (summary.clock, summary.lifecycle) =
+                (Version::read(&mut value)?, Lifecycle::read(&mut value)?);
         }
         chair::read_chair_field(
-            seminar_id,
             field_type,
             &mut value,
             &mut summary.directives,
@@ -208,16 +228,4 @@ fn write_optional_seminar_id(body: &mut Vec<u8>, id: Option<SeminarId>) {
 
 fn read_optional_seminar_id(reader: &mut Reader<'_>) -> Result<Option<SeminarId>, ParseError> {
     Ok(Some(SeminarId(reader.read_u64()?)).filter(|id| id.0 != 0))
-}
-
-fn write_point(body: &mut Vec<u8>, point: Point) {
-    body.put_uint(u64::from(point.x) << 12 | u64::from(point.y), 3);
-}
-
-fn read_point(reader: &mut Reader<'_>) -> Result<Point, ParseError> {
-    let bits = reader.read_u24()?;
-    Ok(Point {
-        x: (bits >> 12) as u16,
-        y: bits as u16 & MAX_COORDINATE,
-    })
 }

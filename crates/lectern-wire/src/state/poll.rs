@@ -1,217 +1,249 @@
-//! The encoding of polls and their answers.
+//! The encoding of polls, answers and acknowledgements.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::BufMut;
 use lectern_types::limits::{
-    MAX_ANSWER_COUNT, MAX_NAME_BYTES, MAX_POLL_OPTION_BYTES, MAX_POLL_OPTION_COUNT,
-    MAX_POLL_QUESTION_BYTES,
+    MAX_NAME_BYTES, MAX_POLL_OPTION_BYTES, MAX_POLL_OPTION_COUNT, MAX_POLL_QUESTION_BYTES,
 };
-use lectern_types::{Poll, PollId, PollKind, PollPhase, Tally};
+use lectern_types::{PollId, PollKind, PollPhase, StationId};
 
 use super::list::{
-    read_flag, read_list, read_option, read_string, read_variant, write_list, write_option,
-    write_string,
+    ANY_COUNT, read_flag, read_list, read_option, read_string, read_variant, write_list,
+    write_option, write_string,
 };
+use super::seminar::Version;
+use crate::field::write_varint;
 use crate::{ParseError, Reader};
 
-/// Length of the largest [`AnswerList`].
-pub(super) const MAX_ANSWER_LIST_BYTES: usize =
-    10 + MAX_ANSWER_COUNT * (15 + MAX_NAME_BYTES + 2 * MAX_POLL_OPTION_COUNT);
+/// What a poll asks. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PollContent {
+    /// Whether it is a roll call.
+    pub kind: PollKind,
+    /// The question, which may be empty.
+    pub question: String,
+    /// The text of each option.
+    pub options: Vec<String>,
+}
 
-/// One station's answer to a poll.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
-    /// The station's name, which identifies it across restarts.
-    pub name: Arc<str>,
-    /// Whether another running station has the same name, so that `process_id` is part of the key.
-    pub is_name_shared: bool,
+/// A published tally. One with more stations replaces it, or else a newer one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PollResult {
+    /// The number of stations that answered.
+    pub station_count: u32,
+    /// When it was counted.
+    pub version: Version,
+    /// The votes for each option.
+    pub counts: Vec<u32>,
+}
+
+/// The state of one poll, or any part of it. Clones share the large values.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PollState {
+    /// When it became the current poll.
+    pub version: Version,
+    /// `None` in a part that has only answers or a removal.
+    pub content: Option<Arc<PollContent>>,
+    /// The last phase in which it was shown. It is never [`PollPhase::Removed`].
+    pub phase: PollPhase,
+    /// Whether a user has removed it.
+    pub is_removed: bool,
+    /// The published tally.
+    pub result: Option<PollResult>,
+    /// The newest answer of each station that a presenter has counted.
+    pub answers: Arc<BTreeMap<StationId, Answer>>,
+}
+
+/// What orders the answers of one station, and is all that an acknowledgement says of one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AnswerVersion {
+    /// It rises with each answer of the station.
+    pub revision: u16,
     /// Random bits that the station draws at each start.
     pub process_id: u32,
-    /// Of two answers with one key, the one with the higher revision counts.
-    pub revision: u16,
     /// The process whose answer this one replaces on purpose.
     pub replaced_process_id: Option<u32>,
+}
+
+/// One station's answer to a poll. The greater of two replaces the other.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Answer {
+    /// Its position among the station's answers.
+    pub version: AnswerVersion,
+    /// The station's name.
+    pub name: Arc<str>,
     /// The votes for each option.
     pub counts: [u16; MAX_POLL_OPTION_COUNT],
 }
 
-impl Answer {
-    /// Returns what identifies the answer in a list.
-    pub fn get_key(&self) -> (&str, Option<u32>) {
-        (&self.name, self.is_name_shared.then_some(self.process_id))
-    }
-
-    /// Returns whether this answer replaces `other`, which has the same key.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.revision, self.process_id) > (other.revision, other.process_id)
-    }
-
-    /// Returns an upper bound of the encoded length.
-    pub fn get_max_bytes(&self) -> usize {
-        15 + self.name.len() + 2 * self.counts.iter().filter(|&&count| count > 0).count()
-    }
-}
-
-/// Answers to one poll, ordered by key. Clones share them.
+/// An answer with its poll and its station.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AnswerList {
+pub struct Ballot {
     /// The poll.
     pub poll_id: PollId,
-    answers: Arc<Vec<Answer>>,
+    /// The ID under which it counts.
+    pub station_id: StationId,
+    /// The answer.
+    pub answer: Answer,
 }
 
-impl AnswerList {
-    /// Returns a list without answers.
-    pub fn new(poll_id: PollId) -> Self {
-        Self {
-            poll_id,
-            answers: Arc::default(),
-        }
+/// Which answers the presenter has counted. Clones share the map.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Acknowledgements {
+    /// The poll.
+    pub poll_id: PollId,
+    /// Whether the poll had closed, so that an answer that is not listed has missed it.
+    pub is_closed: bool,
+    /// The counted version of each station's answer.
+    pub versions: Arc<BTreeMap<StationId, AnswerVersion>>,
+}
+
+impl Acknowledgements {
+    /// Adds the versions of `update`, which replace those of the same stations.
+    pub(super) fn apply_update(&mut self, update: &Self) {
+        self.is_closed = update.is_closed;
+        Arc::make_mut(&mut self.versions).extend(update.versions.iter());
     }
 
-    /// Returns the answers, ordered by key.
-    pub fn answers(&self) -> &[Answer] {
-        &self.answers
+    /// Returns the update that turns these into `newer`, if there is one.
+    pub(super) fn find_update(&self, newer: &Self) -> Option<Self> {
+        let versions = newer.versions.iter().map(|(&id, &version)| (id, version));
+        let changes = versions.filter(|(id, version)| self.versions.get(id) != Some(version));
+        let update = Self {
+            versions: Arc::new(changes.collect()),
+            ..*newer
+        };
+        let mut updated = self.clone();
+        updated.apply_update(&update);
+        (updated == *newer).then_some(update)
     }
 
-    /// Returns the wrapping sum of all revisions and process IDs, which changes with each merged answer.
-    pub fn compute_checksum(&self) -> u32 {
-        self.answers.iter().fold(0, |sum: u32, answer| {
-            (sum.wrapping_add(answer.revision.into())).wrapping_add(answer.process_id)
+    pub(super) fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u64(self.poll_id.0);
+        bytes.put_u8(self.is_closed.into());
+        write_list(bytes, self.versions.iter(), |bytes, (&id, &version)| {
+            write_station_id(bytes, id);
+            write_answer_version(bytes, version);
+        });
+    }
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        Ok(Self {
+            poll_id: PollId(reader.read_u64()?),
+            is_closed: read_flag(reader)?,
+            versions: Arc::new(read_list(reader, ANY_COUNT, |reader| {
+                Ok((read_station_id(reader)?, read_answer_version(reader)?))
+            })?),
         })
     }
+}
 
-    /// Returns the index of the answer with `key`, or else the index at which it would be inserted.
-    pub fn find_index(&self, key: (&str, Option<u32>)) -> Result<usize, usize> {
-        self.answers
-            .binary_search_by(|answer| answer.get_key().cmp(&key))
+impl Ballot {
+    /// Appends the on-air form.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u64(self.poll_id.0);
+        write_answer(bytes, (&self.station_id, &self.answer));
     }
 
-    /// Returns the answer with `key`.
-    pub fn find_answer(&self, key: (&str, Option<u32>)) -> Option<&Answer> {
-        Some(&self.answers[self.find_index(key).ok()?])
+    /// Reads the output of [`Self::write`].
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        let poll_id = PollId(reader.read_u64()?);
+        let (station_id, answer) = read_answer(reader)?;
+        Ok(Self {
+            poll_id,
+            station_id,
+            answer,
+        })
     }
+}
 
-    /// Returns whether [`Self::merge_answers`] would add `answer` or replace another with it.
-    pub fn accepts_answer(&self, answer: &Answer) -> bool {
-        self.find_answer(answer.get_key())
-            .map_or(self.answers.len() < MAX_ANSWER_COUNT, |listed| {
-                answer.is_newer_than(listed)
+/// Appends the poll `id`.
+pub fn write_poll(bytes: &mut Vec<u8>, id: PollId, poll: &PollState) {
+    bytes.put_u64(id.0);
+    poll.version.write(bytes);
+    bytes.put_slice(&[poll.phase as u8, poll.is_removed.into()]);
+    write_option(bytes, poll.content.as_deref(), |bytes, content| {
+        bytes.put_u8(content.kind as u8);
+        write_string(bytes, &content.question);
+        write_list(bytes, &content.options, |bytes, option| {
+            write_string(bytes, option)
+        });
+    });
+    write_option(bytes, poll.result.as_ref(), |bytes, result| {
+        bytes.put_u32(result.station_count);
+        result.version.write(bytes);
+        write_list(bytes, &result.counts, |bytes, &count| bytes.put_u32(count));
+    });
+    write_list(bytes, poll.answers.iter(), write_answer);
+}
+
+/// Reads the output of [`write_poll`].
+pub fn read_poll(reader: &mut Reader<'_>) -> Result<(PollId, PollState), ParseError> {
+    use PollPhase::{Closed, Open, Published};
+    let id = PollId(reader.read_u64()?);
+    let poll = PollState {
+        version: Version::read(reader)?,
+        phase: read_variant(reader, [Open, Closed, Published], "poll phase")?,
+        is_removed: read_flag(reader)?,
+        content: read_option(reader, |reader| {
+            Ok(Arc::new(PollContent {
+                kind: read_variant(reader, [PollKind::Poll, PollKind::RollCall], "poll kind")?,
+                question: read_string(reader, MAX_POLL_QUESTION_BYTES)?,
+                options: read_list(reader, MAX_POLL_OPTION_COUNT, |reader| {
+                    read_string(reader, MAX_POLL_OPTION_BYTES)
+                })?,
+            }))
+        })?,
+        result: read_option(reader, |reader| {
+            Ok(PollResult {
+                station_count: reader.read_u32()?,
+                version: Version::read(reader)?,
+                counts: read_list(reader, MAX_POLL_OPTION_COUNT, |reader| reader.read_u32())?,
             })
-    }
+        })?,
+        answers: Arc::new(read_list(reader, ANY_COUNT, read_answer)?),
+    };
+    Ok((id, poll))
+}
 
-    /// Keeps the newest answer of each key, and at most [`MAX_ANSWER_COUNT`] keys.
-    pub fn merge_answers<'a>(&mut self, answers: impl IntoIterator<Item = &'a Answer>) {
-        for answer in answers {
-            if self.accepts_answer(answer) {
-                let index = self.find_index(answer.get_key());
-                let answers = Arc::make_mut(&mut self.answers);
-                match index {
-                    Ok(index) => answers[index] = answer.clone(),
-                    Err(index) => answers.insert(index, answer.clone()),
-                }
-            }
-        }
-    }
+fn write_station_id(bytes: &mut Vec<u8>, id: StationId) {
+    bytes.put_uint(id.0, StationId::BYTE_COUNT);
+}
 
-    /// Returns the answers of this list that `other` would accept.
-    pub fn subtract_list(&self, other: &Self) -> Self {
-        let answers = self.answers.iter();
-        let missing = answers.filter(|answer| other.accepts_answer(answer));
-        Self {
-            poll_id: self.poll_id,
-            answers: Arc::new(missing.cloned().collect()),
-        }
-    }
+fn read_station_id(reader: &mut Reader<'_>) -> Result<StationId, ParseError> {
+    let bytes = reader.read_bytes(StationId::BYTE_COUNT)?.iter();
+    Ok(StationId(
+        bytes.fold(0, |bits, &byte| bits << 8 | u64::from(byte)),
+    ))
+}
 
-    /// Returns the update that turns this list into `newer`, if there is one.
-    pub(super) fn find_update(&self, newer: &Self) -> Option<Self> {
-        let (update, mut merged) = (newer.subtract_list(self), self.clone());
-        merged.merge_answers(update.answers());
-        (merged == *newer).then_some(update)
+/// The lowest bit of the first integer says whether a replaced process follows.
+fn write_answer_version(bytes: &mut Vec<u8>, version: AnswerVersion) {
+    let replaced_id = version.replaced_process_id;
+    write_varint(
+        bytes,
+        u64::from(version.revision) << 1 | u64::from(replaced_id.is_some()),
+    );
+    for id in [version.process_id].into_iter().chain(replaced_id) {
+        bytes.put_u32(id);
     }
 }
 
-/// What a station asks the presenter to count or to restore.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PollSubmission {
-    /// The station's own answer, which only an open poll counts.
-    pub answer: Option<Answer>,
-    /// Answers that an earlier presenter counted. It also names the poll of `answer`.
-    pub counted_answers: AnswerList,
-}
-
-/// A poll that is newer than the presenter's, or has a later phase or a higher rank.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PollOffer {
-    /// The poll.
-    pub poll: Arc<Poll>,
-    /// Of two polls, the one with the higher rank was opened later.
-    pub rank: u32,
-    /// The poll that the sender heard the presenter announce.
-    pub replaced_id: Option<PollId>,
-}
-
-pub(super) fn write_poll_offer(bytes: &mut Vec<u8>, offer: &PollOffer) {
-    write_poll(bytes, &offer.poll);
-    bytes.put_u32(offer.rank);
-    write_option(bytes, offer.replaced_id, |bytes, id| bytes.put_u64(id.0));
-}
-
-pub(super) fn read_poll_offer(reader: &mut Reader<'_>) -> Result<PollOffer, ParseError> {
-    Ok(PollOffer {
-        poll: read_poll(reader)?,
-        rank: reader.read_u32()?,
-        replaced_id: read_option(reader, |reader| reader.read_u64().map(PollId))?,
+fn read_answer_version(reader: &mut Reader<'_>) -> Result<AnswerVersion, ParseError> {
+    let bits = reader.read_varint()?;
+    Ok(AnswerVersion {
+        revision: u16::try_from(bits >> 1).map_err(|_| ParseError::Invalid("revision"))?,
+        process_id: reader.read_u32()?,
+        replaced_process_id: (bits & 1 != 0).then(|| reader.read_u32()).transpose()?,
     })
 }
 
-pub(super) fn write_poll(bytes: &mut Vec<u8>, poll: &Poll) {
-    bytes.put_u64(poll.id.0);
-    write_option(bytes, poll.previous_id, |bytes, id| bytes.put_u64(id.0));
-    bytes.put_u8(poll.kind as u8);
-    bytes.put_u8(poll.phase as u8);
-    write_string(bytes, &poll.question);
-    write_list(bytes, &poll.options, |bytes, option| {
-        write_string(bytes, option)
-    });
-    write_option(bytes, poll.result.as_ref(), |bytes, tally| {
-        bytes.put_u32(tally.station_count);
-        tally.counts.iter().for_each(|&count| bytes.put_u32(count));
-    });
-}
-
-pub(super) fn read_poll(reader: &mut Reader<'_>) -> Result<Arc<Poll>, ParseError> {
-    use PollPhase::{Closed, Open, Published, Removed};
-    let mut poll = Poll {
-        id: PollId(reader.read_u64()?),
-        previous_id: read_option(reader, |reader| reader.read_u64().map(PollId))?,
-        kind: read_variant(reader, [PollKind::Poll, PollKind::RollCall], "poll kind")?,
-        phase: read_variant(reader, [Open, Closed, Published, Removed], "poll phase")?,
-        question: read_string(reader, MAX_POLL_QUESTION_BYTES)?,
-        options: read_list(reader, MAX_POLL_OPTION_COUNT, |reader| {
-            read_string(reader, MAX_POLL_OPTION_BYTES)
-        })?,
-        result: None,
-    };
-    poll.result = read_option(reader, |reader| {
-        let station_count = reader.read_u32()?;
-        let counts = poll.options.iter().map(|_| reader.read_u32());
-        Ok(Tally {
-            station_count,
-            counts: counts.collect::<Result<_, _>>()?,
-        })
-    })?;
-    Ok(Arc::new(poll))
-}
-
-pub(super) fn write_answer(bytes: &mut Vec<u8>, answer: &Answer) {
+fn write_answer(bytes: &mut Vec<u8>, (&id, answer): (&StationId, &Answer)) {
+    write_station_id(bytes, id);
+    write_answer_version(bytes, answer.version);
     write_string(bytes, &answer.name);
-    bytes.put_u8(answer.is_name_shared.into());
-    bytes.put_u32(answer.process_id);
-    bytes.put_u16(answer.revision);
-    write_option(bytes, answer.replaced_process_id, BufMut::put_u32);
     let counts = answer.counts.iter();
     bytes.put_u8(counts.rfold(0, |bits, &count| bits << 1 | u8::from(count > 0)));
     for count in answer.counts.into_iter().filter(|&count| count > 0) {
@@ -219,49 +251,21 @@ pub(super) fn write_answer(bytes: &mut Vec<u8>, answer: &Answer) {
     }
 }
 
-pub(super) fn read_answer(reader: &mut Reader<'_>) -> Result<Answer, ParseError> {
-    let mut answer = Answer {
+fn read_answer(reader: &mut Reader<'_>) -> Result<(StationId, Answer), ParseError> {
+    let id = read_station_id(reader)?;
+    let answer = Answer {
+        version: read_answer_version(reader)?,
         name: read_string(reader, MAX_NAME_BYTES)?.into(),
-        is_name_shared: read_flag(reader)?,
-        process_id: reader.read_u32()?,
-        revision: reader.read_u16()?,
-        replaced_process_id: read_option(reader, |reader| reader.read_u32())?,
-        counts: Default::default(),
+        counts: read_counts(reader)?,
     };
-    let option_bits = reader.read_u8()?;
+    Ok((id, answer))
+}
+
+/// Reads a byte with one bit for each option that has votes, and then those votes.
+pub fn read_counts(reader: &mut Reader<'_>) -> Result<[u16; MAX_POLL_OPTION_COUNT], ParseError> {
+    let (option_bits, mut counts) = (reader.read_u8()?, [0; MAX_POLL_OPTION_COUNT]);
     for index in (0..MAX_POLL_OPTION_COUNT).filter(|index| option_bits >> index & 1 != 0) {
-        answer.counts[index] = Some(reader.read_u16()?)
-            .filter(|&count| count > 0)
-            .ok_or(ParseError::Invalid("vote count"))?;
+        counts[index] = reader.read_u16()?;
     }
-    Ok(answer)
-}
-
-pub(super) fn write_answer_list(bytes: &mut Vec<u8>, list: &AnswerList) {
-    bytes.put_u64(list.poll_id.0);
-    write_list(bytes, &list.answers, write_answer);
-}
-
-pub(super) fn read_answer_list(reader: &mut Reader<'_>) -> Result<AnswerList, ParseError> {
-    let poll_id = PollId(reader.read_u64()?);
-    let answers: Vec<_> = read_list(reader, MAX_ANSWER_COUNT, read_answer)?;
-    if !answers.is_sorted_by(|first, second| first.get_key() < second.get_key()) {
-        return Err(ParseError::Invalid("answer order"));
-    }
-    Ok(AnswerList {
-        poll_id,
-        answers: Arc::new(answers),
-    })
-}
-
-pub(super) fn write_poll_submission(bytes: &mut Vec<u8>, submission: &PollSubmission) {
-    write_option(bytes, submission.answer.as_ref(), write_answer);
-    write_answer_list(bytes, &submission.counted_answers);
-}
-
-pub(super) fn read_poll_submission(reader: &mut Reader<'_>) -> Result<PollSubmission, ParseError> {
-    Ok(PollSubmission {
-        answer: read_option(reader, read_answer)?,
-        counted_answers: read_answer_list(reader)?,
-    })
+    Ok(counts)
 }

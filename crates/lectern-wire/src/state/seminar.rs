@@ -1,196 +1,200 @@
-//! What tells one seminar from another, and the items that return its replies and its title.
+//! The replicated state of one seminar. `docs/protocol-seminars.md` explains how copies of it merge.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::BufMut;
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_types::{QuestionId, Reply, SeminarId};
+use lectern_types::{PollId, QuestionKey, Reply, SeminarId};
 use serde::{Deserialize, Serialize};
 
-use super::item::{MAX_REPLY_COUNT, read_replies, write_replies};
-use super::list::{read_flag, read_option, read_string, write_option, write_string};
+use super::list::{
+    ANY_COUNT, read_flag, read_list, read_option, read_string, write_list, write_option,
+    write_string,
+};
+use super::poll::{PollState, read_poll, write_poll};
+use super::question::{QueueEntry, read_entry, read_reply, write_entry, write_reply};
+use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};
 
-const ENDED_FLAG: u8 = 1;
-const TIMED_OUT_FLAG: u8 = 2;
+const LIFECYCLE_FIELD: u8 = 0;
+const TITLE_FIELD: u8 = 1;
+const QUESTIONS_FIELD: u8 = 2;
+const REPLIES_FIELD: u8 = 3;
+const POLL_FIELD: u8 = 4;
 
-/// The seminar to which a station's items or submissions belong.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SeminarTag {
-    /// The seminar.
-    pub id: SeminarId,
-    /// An earlier ID of the same seminar, which was still running when `id` appeared.
-    pub continued_id: Option<SeminarId>,
+/// A reading of a seminar's logical clock, which advances by at least one in each millisecond.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version(pub u64);
+
+impl Version {
+    /// The highest version that is accepted. A clock that starts at it still fits its on-air form.
+    pub const MAX: Self = Self(1 << 60);
+
+    /// Appends the on-air form.
+    pub fn write(self, bytes: &mut Vec<u8>) {
+        write_varint(bytes, self.min(Self::MAX).0);
+    }
+
+    /// Reads the output of [`Self::write`].
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        Ok(Self(reader.read_varint()?).min(Self::MAX))
+    }
 }
 
-impl SeminarTag {
+/// A value that a write with a higher version replaces. The value breaks a tie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Register<T> {
+    /// When the value was written.
+    pub version: Version,
+    /// The value.
+    pub value: T,
+}
+
+/// A point in the history of one seminar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeminarPoint {
+    /// The seminar.
+    pub id: SeminarId,
+    /// The reading of its clock.
+    pub version: Version,
+}
+
+impl SeminarPoint {
     /// Appends the on-air form.
-    pub fn write(&self, bytes: &mut Vec<u8>) {
-        write_seminar_id(bytes, self.id);
-        write_option(bytes, self.continued_id, write_seminar_id);
+    pub fn write(self, bytes: &mut Vec<u8>) {
+        bytes.put_u64(self.id.0);
+        self.version.write(bytes);
     }
 
     /// Reads the output of [`Self::write`].
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
         Ok(Self {
-            id: read_seminar_id(reader)?,
-            continued_id: read_option(reader, read_seminar_id)?,
+            id: SeminarId(reader.read_u64()?),
+            version: Version::read(reader)?,
         })
     }
 }
 
-/// The position of a presenter's seminar among all seminars.
+/// The start and the end of a seminar. Every speaker's summary repeats it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SeminarLineage {
-    /// It rises with each presenter and with each seminar.
-    pub rank: u32,
-    /// The previous seminar, unless only the 15 minutes without a presenter ended it.
-    pub predecessor: Option<Predecessor>,
+pub struct Lifecycle {
+    /// False for a draft, which its presenter may still merge into an earlier seminar.
+    pub is_confirmed: bool,
+    /// When a user ended it.
+    pub end: Option<Version>,
+    /// The end of the seminar that it follows.
+    pub predecessor: Option<SeminarPoint>,
+    /// The point of another seminar from which that one's entries have moved to this one.
+    pub origin: Option<Register<SeminarPoint>>,
 }
 
-/// A seminar that the first presenter of the next one took for ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Predecessor {
-    /// The seminar.
-    pub id: SeminarId,
-    /// Its last rank that this presenter heard.
-    pub rank: u32,
-    /// Whether a user ended it, as opposed to the timer that follows a release.
-    pub is_ended: bool,
-    /// Whether its last presenter left over 15 minutes before the next, so that `rank` orders no other seminar.
-    pub is_timed_out: bool,
+impl Lifecycle {
+    pub(super) fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u8(self.is_confirmed.into());
+        write_option(bytes, self.end, |bytes, version| version.write(bytes));
+        write_option(bytes, self.predecessor, |bytes, point| point.write(bytes));
+        write_option(bytes, self.origin, |bytes, origin| {
+            origin.version.write(bytes);
+            origin.value.write(bytes);
+        });
+    }
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        Ok(Self {
+            is_confirmed: read_flag(reader)?,
+            end: read_option(reader, Version::read)?,
+            predecessor: read_option(reader, SeminarPoint::read)?,
+            origin: read_option(reader, |reader| {
+                Ok(Register {
+                    version: Version::read(reader)?,
+                    value: SeminarPoint::read(reader)?,
+                })
+            })?,
+        })
+    }
 }
 
-/// Replies that the presenter lacks, and replies of an ended seminar that it lists.
+/// All of a seminar's state, or any part of it. Clones share the maps.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ReplyChanges {
-    /// Consecutive replies, oldest first.
-    pub replies: Arc<[Reply]>,
-    /// The question of the reply that follows them, or `None` if they are the newest.
-    pub next_id: Option<QuestionId>,
-    /// The questions whose replies a user removed by ending their seminar.
-    pub removed_ids: Vec<QuestionId>,
+pub struct SeminarState {
+    /// Its start and its end.
+    pub lifecycle: Lifecycle,
+    /// The title. Empty text is a title that a user deleted.
+    pub title: Option<Register<Arc<str>>>,
+    /// Every question that a presenter has admitted or removed.
+    pub questions: Arc<BTreeMap<QuestionKey, QueueEntry>>,
+    /// The newest reply to each question.
+    pub replies: Arc<BTreeMap<QuestionKey, Register<Arc<Reply>>>>,
+    /// Every poll. The one with the highest version is the current one.
+    pub polls: Arc<BTreeMap<PollId, PollState>>,
 }
 
-/// A title that is newer than the presenter's.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TitleOffer {
-    /// The title.
-    pub title: Arc<str>,
-    /// [`Self::compute_checksum`] of the title that the sender heard the presenter announce.
-    pub replaced_checksum: u32,
-    /// The rank of `title`.
-    pub rank: u32,
-    /// Whether the sender has seen the presenter's title replaced.
-    pub has_seen_replacement: bool,
-}
-
-/// The position of the presenter's title among all titles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TitleOrder {
-    /// Of two titles, the one with the higher rank was entered later.
-    pub rank: u32,
-    /// [`Self::compute_checksum_bits`] of the title, which may arrive before or after the summary.
-    pub checksum_bits: u16,
-    /// Whether a release cleared the title with `rank`. Any other empty title was deleted by a user.
-    pub is_cleared: bool,
-}
-
-impl TitleOrder {
-    /// Returns the low half of the CRC-32 of `title`.
-    pub fn compute_checksum_bits(title: &str) -> u16 {
-        TitleOffer::compute_checksum(title) as u16
+impl SeminarState {
+    /// Returns whether it has no content.
+    pub fn is_empty(&self) -> bool {
+        self.lifecycle == Lifecycle::default()
+            && self.title.is_none()
+            && self.questions.is_empty()
+            && self.replies.is_empty()
+            && self.polls.is_empty()
     }
-}
 
-impl TitleOffer {
-    /// Returns the CRC-32 of `title`.
-    pub fn compute_checksum(title: &str) -> u32 {
-        crc32fast::hash(title.as_bytes())
+    /// Appends a field for each part that is not empty.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        if self.lifecycle != Lifecycle::default() {
+            write_field(bytes, LIFECYCLE_FIELD, |value| self.lifecycle.write(value));
+        }
+        if let Some(title) = &self.title {
+            write_field(bytes, TITLE_FIELD, |value| {
+                title.version.write(value);
+                write_string(value, &title.value);
+            });
+        }
+        if !self.questions.is_empty() {
+            write_field(bytes, QUESTIONS_FIELD, |value| {
+                write_list(value, self.questions.values(), write_entry)
+            });
+        }
+        if !self.replies.is_empty() {
+            write_field(bytes, REPLIES_FIELD, |value| {
+                write_list(value, self.replies.values(), write_reply)
+            });
+        }
+        for (&id, poll) in self.polls.iter() {
+            write_field(bytes, POLL_FIELD, |value| write_poll(value, id, poll));
+        }
     }
-}
 
-/// Four zero bytes precede the ID, because older state files have IDs of four bytes.
-pub(super) fn write_seminar_id(bytes: &mut Vec<u8>, id: SeminarId) {
-    bytes.put_u32(0);
-    bytes.put_u64(id.0);
-}
-
-pub(super) fn read_seminar_id(reader: &mut Reader<'_>) -> Result<SeminarId, ParseError> {
-    match reader.read_u32()? {
-        0 => reader.read_u64().map(SeminarId),
-        short_id => Ok(SeminarId(short_id.into())),
+    /// Reads the output of [`Self::write`] to the end of `reader`, and skips the fields of later releases.
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        let mut state = Self::default();
+        while let Some((field_type, mut value)) = reader.read_field()? {
+            let value = &mut value;
+            match field_type {
+                LIFECYCLE_FIELD => state.lifecycle = Lifecycle::read(value)?,
+                TITLE_FIELD => {
+                    state.title = Some(Register {
+                        version: Version::read(value)?,
+                        value: read_string(value, MAX_TITLE_BYTES)?.into(),
+                    })
+                }
+                QUESTIONS_FIELD => {
+                    state.questions = Arc::new(read_list(value, ANY_COUNT, |value| {
+                        read_entry(value).map(|entry| (entry.get_id().get_key(), entry))
+                    })?)
+                }
+                REPLIES_FIELD => {
+                    state.replies = Arc::new(read_list(value, ANY_COUNT, |value| {
+                        read_reply(value).map(|reply| (reply.value.question.id.get_key(), reply))
+                    })?)
+                }
+                POLL_FIELD => Arc::make_mut(&mut state.polls).extend([read_poll(value)?]),
+                _ => {}
+            }
+        }
+        Ok(state)
     }
-}
-
-pub(super) fn write_lineage(bytes: &mut Vec<u8>, lineage: SeminarLineage) {
-    bytes.put_u32(lineage.rank);
-    write_option(bytes, lineage.predecessor, write_predecessor);
-}
-
-pub(super) fn read_lineage(reader: &mut Reader<'_>) -> Result<SeminarLineage, ParseError> {
-    Ok(SeminarLineage {
-        rank: reader.read_u32()?,
-        predecessor: read_option(reader, read_predecessor)?,
-    })
-}
-
-pub(super) fn write_predecessor(bytes: &mut Vec<u8>, predecessor: Predecessor) {
-    write_seminar_id(bytes, predecessor.id);
-    bytes.put_u32(predecessor.rank);
-    bytes.put_u8(
-        (u8::from(predecessor.is_ended) * ENDED_FLAG)
-            | (u8::from(predecessor.is_timed_out) * TIMED_OUT_FLAG),
-    );
-}
-
-pub(super) fn read_predecessor(reader: &mut Reader<'_>) -> Result<Predecessor, ParseError> {
-    let (id, rank, flags) = (
-        read_seminar_id(reader)?,
-        reader.read_u32()?,
-        reader.read_u8()?,
-    );
-    Ok(Predecessor {
-        id,
-        rank,
-        is_ended: flags & ENDED_FLAG != 0,
-        is_timed_out: flags & TIMED_OUT_FLAG != 0,
-    })
-}
-
-/// The IDs have no count, so that the largest reply fits the body of a short grant.
-pub(super) fn write_reply_changes(bytes: &mut Vec<u8>, changes: &ReplyChanges) {
-    write_replies(bytes, &changes.replies);
-    write_option(bytes, changes.next_id, |bytes, id| bytes.put_u64(id.0));
-    for id in &changes.removed_ids {
-        bytes.put_u64(id.0);
-    }
-}
-
-pub(super) fn read_reply_changes(reader: &mut Reader<'_>) -> Result<ReplyChanges, ParseError> {
-    let mut changes = ReplyChanges {
-        replies: read_replies(reader)?,
-        next_id: read_option(reader, |reader| reader.read_u64().map(QuestionId))?,
-        removed_ids: Vec::new(),
-    };
-    while !reader.is_empty() && changes.removed_ids.len() < MAX_REPLY_COUNT {
-        changes.removed_ids.push(QuestionId(reader.read_u64()?));
-    }
-    Ok(changes)
-}
-
-pub(super) fn write_title_offer(bytes: &mut Vec<u8>, offer: &TitleOffer) {
-    write_string(bytes, &offer.title);
-    bytes.put_u32(offer.replaced_checksum);
-    bytes.put_u32(offer.rank);
-    bytes.put_u8(offer.has_seen_replacement.into());
-}
-
-pub(super) fn read_title_offer(reader: &mut Reader<'_>) -> Result<TitleOffer, ParseError> {
-    Ok(TitleOffer {
-        title: read_string(reader, MAX_TITLE_BYTES)?.into(),
-        replaced_checksum: reader.read_u32()?,
-        rank: reader.read_u32()?,
-        has_seen_replacement: read_flag(reader)?,
-    })
 }

@@ -7,7 +7,7 @@ use super::poll_tally::{PROGRESS_LIMIT, find_change_times, find_free_slot_times}
 use crate::findings::{Check, Findings, format_span, format_time};
 use crate::terms::CONVERGENCE_LIMIT;
 use crate::time_set::TimeSet;
-use crate::truth::{ProcessIndex, RoleGrant, Truth, Value};
+use crate::truth::{ProcessIndex, RoleGrant, Truth};
 
 /// A process that has an entry, or its removal.
 pub struct Keeper {
@@ -16,25 +16,14 @@ pub struct Keeper {
     pub time: Micros,
 }
 
-/// Ends the message of a violation that [`Truth::find_hiding_times`] explains.
-pub const HIDING_NOTE: &str = " An outage or a wall clock had made it take the seminar for ended.";
-
-/// How a keeper is judged that hides an entry of a running seminar.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Hiding {
-    Excused,
-    Reported,
-}
-
 pub struct Duties<'a> {
     truth: &'a Truth,
-    hiding: Hiding,
     /// For each process, the instants at which it must return to a presenter what that one lacks.
     duty_times: Vec<TimeSet>,
 }
 
 impl<'a> Duties<'a> {
-    pub fn new(truth: &'a Truth, hiding: Hiding) -> Self {
+    pub fn new(truth: &'a Truth) -> Self {
         let free_times = find_free_slot_times(truth);
         let duty_times = (truth.run.processes.iter().enumerate()).map(|(index, process)| {
             let Some(start_time) = process.find_first_use_time() else {
@@ -46,17 +35,15 @@ impl<'a> Duties<'a> {
         });
         Self {
             truth,
-            hiding,
             duty_times: duty_times.collect(),
         }
     }
 
     /// Checks that `presenter` does not go on having a defect at `defect_times` while one of `keepers` owes
-    /// the correction of `value`, which exists from `start_time`. `describe_defect` returns the words between the presenter and that keeper.
+    /// the correction. `describe_defect` returns the words between the presenter and that keeper.
     pub fn check_defect(
         &self,
         presenter: &RoleGrant,
-        (value, start_time): (Value, Micros),
         defect_times: &TimeSet,
         keepers: &[Keeper],
         findings: &mut Findings,
@@ -69,11 +56,8 @@ impl<'a> Duties<'a> {
         let holder = truth.get_holder(grant);
         let interruptions =
             &find_exempt_times(truth, holder) | &find_change_times(truth, presenter);
-        let find_violation = |keeper: &Keeper, hiding| {
-            let mut times = defect_times.clip(&(keeper.time..holder.lifetime.end));
-            if hiding == Hiding::Excused {
-                times = &times - &truth.find_hiding_times(keeper.index, value, start_time);
-            }
+        let find_violation = |keeper: &Keeper| {
+            let times = defect_times.clip(&(keeper.time..holder.lifetime.end));
             let (waits, limit) = match keeper.index == grant.holder {
                 true => (&times - &holder.pauses, CONVERGENCE_LIMIT),
                 false => (
@@ -84,20 +68,10 @@ impl<'a> Duties<'a> {
             let wait = waits.select_longer_than(limit).iter().next()?;
             Some((keeper.index, keeper.time, wait, limit))
         };
-        let violation = [(Hiding::Excused, ""), (self.hiding, HIDING_NOTE)]
-            .into_iter()
-            .find_map(|(hiding, note)| {
-                Some((
-                    keepers
-                        .iter()
-                        .find_map(|keeper| find_violation(keeper, hiding))?,
-                    note,
-                ))
-            });
-        if let Some(((index, time, wait, limit), note)) = violation {
+        if let Some((index, time, wait, limit)) = keepers.iter().find_map(find_violation) {
             findings.add_violation(Check::PollTally, wait.start + limit, || {
                 format!(
-                    "From {}, the presenter {} {} {} had had since {}.{note}",
+                    "From {}, the presenter {} {} {} had had since {}.",
                     format_span(&wait),
                     truth.describe_grant(grant),
                     describe_defect(),

@@ -3,12 +3,14 @@
 pub mod agreement;
 mod askers;
 pub mod audio_playout;
+pub mod choice;
 pub mod control_budget;
 mod duties;
 pub mod file_transfer;
 pub mod floor_progress;
 pub mod floor_stability;
 pub mod frame_integrity;
+pub mod isolation;
 pub mod late_join;
 pub mod media_continuity;
 pub mod poll_tally;

@@ -1,16 +1,15 @@
 //! The part of `state_sync` that follows a question from its asker through the presenter's queue.
 
-use lectern_trace::{CommandSummary, Digest, Micros};
+use lectern_trace::{CommandSummary, Digest, Micros, SeminarSummary};
 use lectern_types::QuestionId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 
 use super::askers::Asker;
-use super::duties::HIDING_NOTE;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
-use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Sender, Truth, Value};
+use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -81,6 +80,11 @@ pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQues
     let restored = sender.restored_questions.iter();
     let restored = restored
         .filter(|&&(time, _)| find_command_time(truth, CommandSummary::UndoDismissal) <= time)
+        // A station that knows an end shows nothing from before it, even if a presenter restores it.
+        .filter(|&&(time, _)| {
+            let turn = truth.seminars.find_turn(index, time);
+            turn.is_none_or(|turn| time < truth.seminars.get_end_time(turn.id))
+        })
         .map(|&(time, (id, text))| (time, Some(id), text));
     asked
         .chain(restored)
@@ -88,24 +92,23 @@ pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQues
             ask_time,
             text,
             id,
-            dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, sender, id)),
+            dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, id)),
         })
         .collect()
 }
 
-/// The end of a seminar also closes a question that never reached the queue, when `asker` shows that.
-fn find_dismissal_time(truth: &Truth, asker: &Sender, id: QuestionId) -> Micros {
-    let end_time = find_command_time(truth, CommandSummary::SetSeminarEnded(true));
-    let open_times = asker
-        .open_own_questions
-        .select_times(&(end_time - 1..FOREVER), |list| {
-            list.iter().any(|own| own.0 == id)
-        });
-    let closing_time = open_times
-        .iter()
-        .next_back()
-        .map_or(FOREVER, |span| span.end);
-    find_command_time(truth, CommandSummary::DismissQuestion(id)).min(closing_time)
+/// Returns when a user removed the question `id`, or ended the seminar that had admitted it.
+fn find_dismissal_time(truth: &Truth, id: QuestionId) -> Micros {
+    let history = truth.entries.questions.get(&id);
+    let end_time = (history.map(|history| {
+        (
+            history.start_time,
+            truth.seminars.get_end_time(history.seminar_id),
+        )
+    }))
+    .filter(|(start_time, end_time)| start_time <= end_time)
+    .map_or(FOREVER, |(_, end_time)| end_time);
+    find_command_time(truth, CommandSummary::DismissQuestion(id)).min(end_time)
 }
 
 /// Returns when any user first submitted `command`, or [`FOREVER`].
@@ -225,13 +228,18 @@ fn find_delivery(
     let listing = listings
         .iter()
         .find(|listing| asker.leases.contains(listing.start))?;
+    // A move to another seminar starts a new transfer.
+    let turn = truth.seminars.find_turn(grant.holder, listing.start);
+    let listing = listing.start..listing.end.min(turn.map_or(FOREVER, |turn| turn.span.end));
     let vacancies = queues.select_times(&(open.start..listing.end), |queue| {
         queue.len() < MAX_QUESTION_COUNT || queue.contains(&entry)
     });
-    let vacancies = &vacancies - &(&find_expired_times(truth, asker.index, question) - &listings);
+    let vacancies =
+        &vacancies - &(&find_other_seminar_times(truth, asker.index, question) - &listings);
     let start = (&(&asker.leases & &presenter.leases) & &vacancies)
         .find_span(listing.start)?
-        .start;
+        .start
+        .max(turn.map_or(0, |turn| turn.span.start));
     Some(Delivery::new(
         truth, entry, false, start, &listing, asker, presenter,
     ))
@@ -358,7 +366,17 @@ fn check_submission(
     let seminar = &truth.senders[presenter_grant.holder].seminar;
     let submissions = &(&asker.leases & &presenter.leases)
         & &seminar.select_times(&open, |seminar| !seminar.is_ended);
-    let submissions = &submissions - &find_expired_times(truth, asker.index, question);
+    let mut submissions = &submissions - &find_other_seminar_times(truth, asker.index, question);
+    // An asker learns of the next seminar one channel delay after its presenter has started it.
+    let asker_seminar = &truth.senders[asker.index].seminar;
+    for (span, id) in seminar
+        .map_values(&open, |shown| shown.id)
+        .iter_segments(&open)
+    {
+        let is_other =
+            |shown: &SeminarSummary| shown.id.is_some() && id.is_some() && shown.id != *id;
+        submissions = &submissions - &asker_seminar.select_times(&span, is_other);
+    }
     let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
     let omissions = truth.senders[presenter_grant.holder]
         .questions
@@ -368,14 +386,9 @@ fn check_submission(
                     text == question.text && question.id.is_none_or(|own_id| own_id == id)
                 })
         });
-    findings.add_violations(Check::StateSync, &(&checked & &omissions), |time| {
-        let is_hidden = question.id.is_some_and(|id| {
-            (truth.find_hiding_times(asker.index, Value::Question(id), question.ask_time))
-                .contains(time)
-        });
-        let note = if is_hidden { HIDING_NOTE } else { "" };
+    findings.add_violations(Check::StateSync, &(&checked & &omissions), |_| {
         format!(
-            "the queue of the presenter {} lacked the question that {} asked at {}.{note}",
+            "the queue of the presenter {} lacked the question that {} asked at {}.",
             truth.describe_grant(presenter_grant),
             process.id,
             format_time(question.ask_time)
@@ -383,13 +396,23 @@ fn check_submission(
     });
 }
 
-/// Returns the instants, after the end of its seminar, at which the process `index` hides its `question`.
-fn find_expired_times(truth: &Truth, index: ProcessIndex, question: &AskedQuestion) -> TimeSet {
-    let end_time = truth.entries.find_next_end_time(question.ask_time);
-    let own_questions = &truth.senders[index].open_own_questions;
-    own_questions.select_times(&(end_time..FOREVER), |list| {
-        list.iter().all(|own| Some(own.0) != question.id)
-    })
+/// Returns the instants at which the process `index` hides its `question`, having left the seminar in which it asked.
+fn find_other_seminar_times(
+    truth: &Truth,
+    index: ProcessIndex,
+    question: &AskedQuestion,
+) -> TimeSet {
+    let (sender, window) = (&truth.senders[index], question.ask_time..FOREVER);
+    let id = sender.seminar.get_value(question.ask_time).id;
+    let other_times = (sender.seminar).select_times(&window, |shown| {
+        shown.id != id || shown.is_ended || id.is_none()
+    });
+    let start_time = other_times.iter().next().map_or(FOREVER, |span| span.start);
+    sender
+        .open_own_questions
+        .select_times(&(start_time..FOREVER), |list| {
+            list.iter().all(|own| Some(own.0) != question.id)
+        })
 }
 
 /// Returns the time that the asker's questions, and a speaker's largest description, add during `window`.

@@ -5,18 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{AnswersSummary, Digest, Micros, Votes};
 use lectern_types::limits::MAX_QUESTION_COUNT;
-use lectern_types::{AnswerStatus, PollId, PollPhase, QuestionId};
+use lectern_types::{AnswerStatus, PollId, QuestionId};
 
-use super::duties::{Duties, Hiding, Keeper};
+use super::duties::{Duties, Keeper};
 use super::poll_tally::{EnteredAnswers, list_entered_answers};
 use super::returns::iter_announced_removals;
-use super::state_sync::MAX_RECORD_SKEW;
 use crate::findings::{Check, Findings};
 use crate::playback::Playback;
 use crate::terms::CONVERGENCE_LIMIT;
+use crate::terms::MAX_RECORD_SKEW;
 use crate::time_set::{Span, TimeSet};
 use crate::timeline::Timeline;
-use crate::truth::{ProcessIndex, Role, RoleGrant, Truth, Value};
+use crate::truth::{ProcessIndex, Role, RoleGrant, Truth};
 
 /// Something that a station has confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +126,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     let checker = RetentionChecker {
         truth,
         entered_answers: list_entered_answers(truth),
-        duties: Duties::new(truth, Hiding::Reported),
+        duties: Duties::new(truth),
     };
     for (entry, keepers) in list_keepers(truth) {
         for presenter in truth.iter_role_grants(Role::Presenter) {
@@ -198,25 +198,16 @@ impl RetentionChecker<'_> {
             Entry::Answer(id, ..) => truth.entries.polls.get(&id),
         };
         let lifetime = history.map_or(0..0, |history| history.start_time..history.end_time);
-        if !presenter.leases.overlaps(&lifetime) {
+        let seminar_id = history.and_then(|history| history.seminar_id);
+        let duty_times = &truth.seminars.find_duty_times(presenter, seminar_id) & &presenter.leases;
+        if !duty_times.overlaps(&lifetime) {
             return;
         }
         findings.add_checked(Check::PollTally, 1);
         let absences = self.find_absences(entry, grant.holder, &presenter.period.span);
-        let absences = &absences & &presenter.leases.clip(&lifetime);
+        let absences = &absences & &duty_times.clip(&lifetime);
         let describe_defect = || format!("lacked {entry}, which");
-        let value = match entry {
-            Entry::Question(id) => Value::Question(id),
-            Entry::Answer(id, ..) => Value::Poll(id, PollPhase::Open),
-        };
-        (self.duties).check_defect(
-            presenter,
-            (value, lifetime.start),
-            &absences,
-            keepers,
-            findings,
-            describe_defect,
-        );
+        (self.duties).check_defect(presenter, &absences, keepers, findings, describe_defect);
     }
 
     /// Checks that the process `index` starts with every tally that its disk's writer showed.
@@ -275,6 +266,11 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             .iter()
             .filter(|listed| !queue.contains(listed))
             .map(|listed| listed.0);
+        // The questions of another seminar are not removed, but only no longer shown.
+        let [old_id, new_id] = [span.start - MAX_RECORD_SKEW, span.start + MAX_RECORD_SKEW]
+            .map(|time| playback.seminar.get_value(time))
+            .map(|shown| shown.id.or(shown.draft_id));
+        let dropped_ids = dropped_ids.filter(|_| old_id == new_id);
         let presenter = state
             .presenter
             .map_or(0..0, |grant| truth.find_grants(grant));
@@ -299,17 +295,18 @@ fn check_poll_order(truth: &Truth, playback: &Playback, findings: &mut Findings)
     let polls = playback.seminar.map_values(window, |seminar| seminar.poll);
     let polls = Vec::from_iter(polls.iter_segments(window).filter_map(|(span, poll)| {
         let (id, phase) = (*poll)?;
-        Some((span.start, truth.entries.polls.get(&id)?, phase))
+        Some((span.start, truth.entries.polls.get(&id)?, phase, id))
     }));
-    for (&(_, previous, previous_phase), &(time, poll, phase)) in
+    for (&(_, previous, previous_phase, previous_id), &(time, poll, phase, id)) in
         polls.iter().zip(polls.iter().skip(1))
     {
         // Nothing orders the polls of two stations that both believed they were presenting.
         let opener_grants = &truth.senders[poll.process_index].presenting_grant;
         let are_concurrent = poll.process_index != previous.process_index
             && opener_grants.get_value(previous.start_time).is_some();
-        let is_newer =
-            are_concurrent || (poll.start_time, phase) >= (previous.start_time, previous_phase);
+        let is_newer = are_concurrent
+            || id != previous_id && poll.seminar_id != previous.seminar_id
+            || (poll.start_time, phase) >= (previous.start_time, previous_phase);
         findings.check_sample(Check::PollTally, time, is_newer, || {
             format!(
                 "{} returned to an older poll, or to an earlier phase of its poll.",

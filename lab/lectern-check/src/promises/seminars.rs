@@ -1,26 +1,29 @@
 //! The part of `poll_tally` by which a question that was accepted, a reply, a title and a poll's phase last
-//! for their seminar, and no entry lasts beyond it.
+//! for their seminar.
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros};
+use lectern_trace::{CommandSummary, MILLISECOND, Micros};
+use lectern_types::SeminarId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 use lectern_wire::state::MAX_REPLY_COUNT;
 
-use super::duties::{Duties, Hiding, Keeper};
+use super::duties::{Duties, Keeper};
 use super::poll_tally::PROGRESS_LIMIT;
 use super::questions::list_asked_questions;
-use crate::findings::{Check, Findings, format_time};
+use crate::findings::{Check, Findings};
 use crate::playback::Playback;
 use crate::terms::find_transfer_exemptions;
 use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
-use crate::truth::{Role, RoleGrant, SeminarEnd, ShownState, Truth, Value, ValueHistory};
+use crate::truth::{ProcessIndex, Role, RoleGrant, ShownState, Truth, Value, ValueHistory};
 
 /// The time within which a presenter has stored and shown a change.
-const SHOWING_LIMIT: Micros = 250 * MILLISECOND;
+pub const SHOWING_LIMIT: Micros = 250 * MILLISECOND;
+/// The age of an end, including the channel delay, that an asker need not have noticed.
+pub const UNHEARD_END_AGE: Micros = 900 * MILLISECOND;
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
-    let duties = Duties::new(truth, Hiding::Excused);
+    let duties = Duties::new(truth);
     for history in &truth.values {
         check_retention(
             truth,
@@ -32,9 +35,6 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     }
     for (history, keepers) in list_accepted_questions(truth) {
         check_retention(truth, &duties, &history, &keepers, findings);
-    }
-    for end in &truth.ends {
-        check_removal(truth, &duties, end, findings);
     }
 }
 
@@ -56,7 +56,16 @@ fn find_absences(shown: ShownState, value: Value, window: &Span) -> TimeSet {
 fn list_keepers(truth: &Truth, history: &ValueHistory) -> Vec<Keeper> {
     let find_times = |index: usize, span: &Span| {
         let window = intersect_spans(span, &history.lifetime);
-        (truth.senders[index].get_shown_state()).find_shown_times(history.value, &window)
+        let sender = &truth.senders[index];
+        // Two seminars can have equal titles.
+        let seminar_times = sender.seminar.select_times(&window, |shown| {
+            !matches!(history.value, Value::Title(_))
+                || shown.id.or(shown.draft_id) == history.seminar_id
+        });
+        &sender
+            .get_shown_state()
+            .find_shown_times(history.value, &window)
+            & &seminar_times
     };
     let keepers = (truth.run.processes.iter().enumerate()).filter_map(|(index, process)| {
         let is_stored = (truth.run.iter_disk_writers(index)).any(|(writer_index, span)| {
@@ -76,9 +85,42 @@ fn list_keepers(truth: &Truth, history: &ValueHistory) -> Vec<Keeper> {
     keepers.collect()
 }
 
+/// Returns the seminar that owes the question which the process `index` accepted at `ask_time`: the one whose
+/// presenter it named, or else the next that has a presenter. There is none if an end may have closed it.
+fn find_owing_seminar(truth: &Truth, index: ProcessIndex, ask_time: Micros) -> Option<SeminarId> {
+    let (sender, seminars) = (&truth.senders[index], &truth.seminars);
+    let shown = sender.seminar.get_value(ask_time);
+    let has_presenter = sender.floor.get_value(ask_time).presenter.is_some();
+    let turns = seminars
+        .turns
+        .iter()
+        .filter(|turn| turn.span.end > ask_time - UNHEARD_END_AGE);
+    // An asker that hears no presenter until it starts a seminar takes its question along.
+    let own_turn = turns.clone().find(|turn| {
+        let floor_times = (sender.floor).select_times(&(ask_time..turn.span.start), |view| {
+            view.presenter.is_some()
+        });
+        turn.holder == index
+            && ask_time < turn.span.start
+            && floor_times.get_duration() < SHOWING_LIMIT
+            && seminars.get_end_time(shown.id.or(shown.draft_id)) >= turn.span.start
+    });
+    if let Some(turn) = own_turn.filter(|_| !has_presenter) {
+        return turn.id;
+    }
+    // An outage may have hidden a presenter of the shown seminar, and then its end.
+    let is_presented = turns
+        .clone()
+        .any(|turn| turn.id == shown.id && turn.span.start < seminars.get_end_time(turn.id));
+    if shown.id.is_some() && !shown.is_ended && (has_presenter || is_presented) {
+        return shown.id;
+    }
+    let mut turns = turns.filter(|turn| !shown.is_ended || turn.id != shown.id);
+    turns.next()?.id
+}
+
 /// Lists each question that a station accepted, until its first delivery, with the processes that hold it.
 fn list_accepted_questions(truth: &Truth) -> Vec<(ValueHistory, Vec<Keeper>)> {
-    let presenter_times = truth.find_occupied_times(Role::Presenter);
     let mut readers = BTreeMap::<_, Vec<_>>::new();
     for index in 0..truth.senders.len() {
         for (writer_index, span) in truth.run.iter_disk_writers(index) {
@@ -93,32 +135,12 @@ fn list_accepted_questions(truth: &Truth) -> Vec<(ValueHistory, Vec<Keeper>)> {
         for question in list_asked_questions(truth, index) {
             let Some(id) = question.id else { continue };
             let ask_time = question.ask_time;
-            // A question that is asked while nobody presents waits for the next presenter.
-            let is_waiting = truth.senders[index]
-                .floor
-                .get_value(ask_time)
-                .presenter
-                .is_none();
-            let next_lease = presenter_times
-                .find_overlapping(&(ask_time..FOREVER))
-                .next();
-            let start_time = (next_lease.filter(|_| is_waiting))
-                .map_or(ask_time, |lease| lease.start.max(ask_time));
-            // A station that hears the presenter's end closes its questions.
-            if truth.entries.end_times.contains(start_time) {
-                continue;
-            }
+            let seminar_id = find_owing_seminar(truth, index, ask_time);
             let withdrawals = (truth.run.processes.iter().flat_map(|process| &process.commands))
                 .filter(|entry| matches!(entry.command, CommandSummary::DismissQuestion(other) if other.is_same_question(id)));
             let end_time = (withdrawals.map(|entry| entry.submit_time))
-                .chain(
-                    truth
-                        .entries
-                        .questions
-                        .get(&id)
-                        .map(|history| history.start_time),
-                )
-                .fold(truth.entries.find_next_end_time(start_time), Micros::min);
+                .chain((truth.entries.questions.get(&id)).map(|history| history.start_time))
+                .fold(truth.seminars.get_end_time(seminar_id), Micros::min);
             let store_time = process.find_running_deadline(ask_time + SHOWING_LIMIT);
             let readers = readers.get(&index).into_iter().flatten();
             let keepers = (readers.filter(|&&(_, copy_time)| store_time <= copy_time))
@@ -127,14 +149,18 @@ fn list_accepted_questions(truth: &Truth) -> Vec<(ValueHistory, Vec<Keeper>)> {
                 })
                 .chain([(index, ask_time)])
                 .map(|(index, time)| Keeper { index, time });
-            let (value, lifetime) = (Value::Question(id), start_time..end_time);
-            questions.push((ValueHistory { value, lifetime }, keepers.collect()));
+            let history = ValueHistory {
+                value: Value::Question(id),
+                seminar_id,
+                lifetime: ask_time..end_time,
+            };
+            questions.push((history, keepers.collect()));
         }
     }
     questions
 }
 
-/// Checks that no presenter goes on lacking the value while one of `keepers` owes it.
+/// Checks that no presenter of its seminar goes on lacking the value while one of `keepers` owes it.
 fn check_retention(
     truth: &Truth,
     duties: &Duties,
@@ -143,16 +169,19 @@ fn check_retention(
     findings: &mut Findings,
 ) {
     for presenter in truth.iter_role_grants(Role::Presenter) {
-        let window = intersect_spans(&truth.find_presenting_span(presenter), &history.lifetime);
-        if !presenter.leases.overlaps(&window) {
+        let duty_times = &truth
+            .seminars
+            .find_duty_times(presenter, history.seminar_id)
+            & &presenter.leases;
+        if !duty_times.overlaps(&history.lifetime) {
             continue;
         }
         findings.add_checked(Check::PollTally, 1);
+        let window = intersect_spans(&truth.find_presenting_span(presenter), &history.lifetime);
         let absences = find_absences(get_shown_state(truth, presenter), history.value, &window);
         duties.check_defect(
             presenter,
-            (history.value, history.lifetime.start),
-            &(&absences & &presenter.leases),
+            &(&absences & &duty_times),
             keepers,
             findings,
             || format!("lacked {}, which", history.value),
@@ -164,76 +193,14 @@ fn get_shown_state<'a>(truth: &'a Truth, presenter: &RoleGrant) -> ShownState<'a
     truth.senders[truth.grants[presenter.grant].holder].get_shown_state()
 }
 
-/// Lists each value of the seminar with the instants of `window` at which `shown` has it, although every
-/// presenter has known of `end`. The title stays while the seminar is shown as ended.
-fn list_leftovers(shown: ShownState, end: &SeminarEnd, window: &Span) -> Vec<(Value, TimeSet)> {
-    let (window, (title, entry_time)) = (&intersect_spans(window, &end.span), end.title);
-    let title_window = &(window.start..window.end.min(entry_time));
-    let title_times = &shown.find_shown_times(title, title_window)
-        - &(shown.seminar).select_times(title_window, |seminar| seminar.is_ended);
-    (end.values.iter())
-        .map(|&value| (value, shown.find_shown_times(value, window)))
-        .chain((title != Value::Title(Digest::default())).then_some((title, title_times)))
-        .collect()
-}
-
-/// Checks that a presenter that knows of `end` shows nothing of that seminar, and that a witness corrects any other.
-fn check_removal(truth: &Truth, duties: &Duties, end: &SeminarEnd, findings: &mut Findings) {
-    for presenter in truth.iter_role_grants(Role::Presenter) {
-        let (grant, span) = (
-            &truth.grants[presenter.grant],
-            truth.find_presenting_span(presenter),
-        );
-        if span.end <= end.span.start {
-            continue;
-        }
-        let shown = get_shown_state(truth, presenter);
-        for (value, times) in list_leftovers(shown, end, &span) {
-            findings.add_checked(Check::PollTally, 1);
-            let times =
-                (&times - &truth.get_holder(grant).pauses).select_longer_than(SHOWING_LIMIT);
-            findings.add_violations(Check::PollTally, &times, |_| {
-                format!(
-                    "the presenter {} showed {value} of the seminar that had ended by {}.",
-                    truth.describe_grant(grant),
-                    format_time(end.span.start)
-                )
-            });
-        }
-        for &value in &end.values {
-            let keepers = (end.witnesses.iter())
-                .filter(|&&(index, time)| {
-                    let shown = truth.senders[index].get_shown_state();
-                    shown
-                        .find_shown_times(value, &(time - 1..time))
-                        .get_duration()
-                        > 0
-                })
-                .map(|&(index, time)| Keeper { index, time });
-            let times = shown.find_shown_times(value, &(span.start.max(end.span.start)..span.end));
-            duties.check_defect(
-                presenter,
-                (value, FOREVER),
-                &(&times & &presenter.leases),
-                &Vec::from_iter(keepers),
-                findings,
-                || format!("showed {value}, whose removal"),
-            );
-        }
-    }
-}
-
-/// Checks that the receiver follows the presenter's replies, title and poll, and the end of each seminar.
-pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
-    if truth.values.is_empty() && truth.ends.is_empty() {
-        return;
-    }
+/// Checks that the receiver follows the presenter's seminar with its end, replies, title and poll.
+pub fn check_playback(
+    truth: &Truth,
+    playback: &Playback,
+    shown: ShownState,
+    findings: &mut Findings,
+) {
     let receiver = &playback.receiver;
-    let shown = ShownState {
-        questions: &(playback.state).map_values(&receiver.span, |state| state.questions.clone()),
-        seminar: &playback.seminar,
-        replies: &playback.replies,
-    };
     for presenter in truth.iter_role_grants(Role::Presenter) {
         let grant = &truth.grants[presenter.grant];
         let span = &intersect_spans(&truth.find_presenting_span(presenter), &receiver.span);
@@ -248,24 +215,36 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
                 format!("{id} {}, unlike the presenter {grant}.", describe_defect())
             });
         };
-        for &ValueHistory {
-            value,
-            ref lifetime,
-        } in &truth.values
-        {
-            let window = &intersect_spans(span, lifetime);
-            let announced_times = get_shown_state(truth, presenter).find_shown_times(value, window);
+        let announced = get_shown_state(truth, presenter);
+        for history in &truth.values {
+            let (value, window) = (history.value, &intersect_spans(span, &history.lifetime));
+            let announced_times = &announced.find_shown_times(value, window)
+                & &truth
+                    .seminars
+                    .find_duty_times(presenter, history.seminar_id);
             if announced_times.get_duration() > PROGRESS_LIMIT {
                 let times = &announced_times & &find_absences(shown, value, window);
                 check_times(&times, &|| format!("lacked {value}"));
             }
         }
-        for end in &truth.ends {
-            for (value, times) in list_leftovers(shown, end, span) {
-                check_times(&times, &|| {
-                    let end_time = format_time(end.span.start);
-                    format!("showed {value} of the seminar that had ended by {end_time}")
-                });
+        let statuses = announced
+            .seminar
+            .map_values(span, |seminar| (seminar.id, seminar.is_ended));
+        for (span, &(id, is_ended)) in statuses
+            .iter_segments(span)
+            .filter(|(_, status)| status.0.is_some())
+        {
+            // A station that knows of an end shows no seminar under a presenter that has missed it.
+            let end_time = if is_ended {
+                FOREVER
+            } else {
+                truth.seminars.get_end_time(id)
+            };
+            let window = span.start..span.end.min(end_time);
+            if window.end - window.start > PROGRESS_LIMIT {
+                let times = (shown.seminar)
+                    .select_times(&window, |own| (own.id, own.is_ended) != (id, is_ended));
+                check_times(&times, &|| "showed another seminar, or no end of it".into());
             }
         }
     }

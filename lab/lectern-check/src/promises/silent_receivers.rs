@@ -107,7 +107,10 @@ fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
                     &truth.run.processes[index],
                     time,
                 ));
-            absences.clip(&(question.ask_time..end))
+            // A question of another seminar than the shown one is not pending.
+            let shown_times =
+                (sender.open_own_questions).select_times(&(question.ask_time..FOREVER), is_listed);
+            &absences.clip(&(question.ask_time..end)) & &shown_times
         });
     let withdrawals = iter_dismissals().map(|(time, id)| {
         queues.select_times(&(time..FOREVER), |queue| {

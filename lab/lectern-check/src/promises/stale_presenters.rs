@@ -1,4 +1,6 @@
-//! When a presenter lacks a reply, a title, a poll, a phase or a removal that another process has.
+//! When a presenter lacks a reply, a title, a poll, a phase, a removal, a seminar or its end that another process has.
+
+use lectern_trace::SECOND;
 
 use super::returns::extend_until_known;
 use crate::time_set::{FOREVER, TimeSet};
@@ -6,9 +8,9 @@ use crate::truth::{EntryHistory, ProcessIndex, Role, Truth, Value};
 
 fn find_history(truth: &Truth, value: Value) -> Option<&EntryHistory> {
     match value {
-        Value::Question(id) | Value::Reply(id) => truth.entries.questions.get(&id),
+        Value::Question(id) => truth.entries.questions.get(&id),
         Value::Poll(id, _) => truth.entries.polls.get(&id),
-        Value::Title(_) => None,
+        Value::Title(_) | Value::Reply(_) => None,
     }
 }
 
@@ -42,16 +44,49 @@ pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet
             }) else {
                 continue;
             };
-            // Only the end of its seminar removes a reply.
-            let removal_time = match value {
-                Value::Reply(_) => truth.entries.find_end_time(history.start_time),
-                _ => history.end_time,
-            };
             let own_times = own.find_shown_times(value, &(span.start..FOREVER));
             let differences = &holder.find_shown_times(value, span) - &own_times;
-            let differences = differences.clip(&(removal_time..FOREVER));
+            let differences = differences.clip(&(history.end_time..FOREVER));
             times.push(&extend_until_known(truth, index, &differences) - &own_times);
         }
     }
-    times.into_iter().collect()
+    times
+        .into_iter()
+        .chain([find_seminar_return_times(truth, index)])
+        .collect()
+}
+
+/// Returns the instants at which a presenter has yet to settle on a seminar while the process `index` knows an
+/// earlier one, or goes on with one whose end that process or its disk knows.
+fn find_seminar_return_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
+    let seminars = &truth.seminars;
+    let times = seminars.turns.iter().flat_map(|turn| {
+        let has_earlier_seminar = truth.iter_disk_users(index).any(|(_, span)| {
+            let mut turns = seminars.turns.iter();
+            turns.any(|other| {
+                other.span.start < turn.span.start.min(span.end)
+                    && other.span.end + SECOND > span.start
+            })
+        }) || (truth.senders[index]
+            .seminar
+            .select_times(&(0..turn.span.start), |shown| shown.id.is_some()))
+        .get_duration()
+            > 0;
+        let end_time = seminars.get_end_time(turn.id);
+        let running_times = (truth.senders[turn.holder].seminar)
+            .select_times(&(turn.span.start.max(end_time)..turn.span.end), |shown| {
+                !shown.is_ended
+            });
+        let draft = turn.draft.clone();
+        Vec::from_iter(
+            running_times
+                .iter()
+                .chain(has_earlier_seminar.then_some(draft)),
+        )
+    });
+    let times = TimeSet::from_iter(times.filter(|span| !span.is_empty()));
+    // It shows no seminar for as long as it does either, or the one that the presenter takes for a draft.
+    let own_times =
+        (truth.senders[index].seminar).select_times(&(0..FOREVER), |shown| shown.id.is_none());
+    &(&extend_until_known(truth, index, &times) & &own_times) | &times
 }

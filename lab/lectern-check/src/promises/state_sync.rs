@@ -2,20 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{Digest, MILLISECOND, Micros};
+use lectern_trace::{Digest, Micros};
 use lectern_types::QuestionId;
 
 use super::agreement::find_released_times;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
-use crate::terms::{CONVERGENCE_LIMIT, find_freshness_exemptions, get_cold_extension};
+use crate::terms::{
+    CONVERGENCE_LIMIT, MAX_RECORD_SKEW, find_freshness_exemptions, get_cold_extension,
+};
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
 use crate::truth::{ExpectedState, Grant, Role, RoleGrant, StateItem, Truth};
-
-/// The longest time between the floor record and the state record of one change of presenter.
-/// A real station reads its clock for each record, and a simulated one gives both the same time.
-pub const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
 
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
     let receiver = &playback.receiver;
@@ -132,7 +130,22 @@ impl StateChecker<'_> {
         for (id, listed) in expected {
             let shown = shown.remove(&id).unwrap_or_default();
             let changes = listed.iter().flat_map(|span| [span.start, span.end]);
-            let timers = changes.map(|time| time..time + CONVERGENCE_LIMIT);
+            // A move to another seminar starts a new transfer.
+            let turns = self
+                .truth
+                .seminars
+                .turns
+                .iter()
+                .filter(|turn| self.truth.grants[turn.grant].id == self.grant.id);
+            let moves = turns.filter(|turn| {
+                self.truth
+                    .seminars
+                    .find_turn(turn.holder, turn.span.start - 1)
+                    .is_some()
+            });
+            let timers = changes
+                .chain(moves.map(|turn| turn.span.start))
+                .map(|time| time..time + CONVERGENCE_LIMIT);
             let exempt = self.extend_for_cold_state(&timers.chain(self.exempt.iter()).collect());
             let omissions = &(&listed - &shown) - &self.find_stale_span(QuestionId(id)).into();
             let mismatches = &omissions | &(&shown - &listed);

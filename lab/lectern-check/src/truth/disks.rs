@@ -5,7 +5,6 @@ use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros};
 use super::run::TimedCommand;
 use super::{Process, ProcessIndex, Run};
 use crate::time_set::{FOREVER, Span, get_length};
-use crate::timeline::Timeline;
 
 /// The running time after a command's response within which its effect is stored and shown. A real
 /// station responds only then. A simulated one responds at once, and takes up to two writes.
@@ -31,26 +30,6 @@ impl Run {
                 lifetime.start..lifetime.end.min(copy.time),
             )
         })
-    }
-
-    /// Returns the most by which the wall clock makes the disk of the process `index` look older than it is.
-    pub fn build_disk_age_errors(&self, index: ProcessIndex) -> Timeline<Micros> {
-        let process = &self.processes[index];
-        let Some((_, span)) = self.iter_disk_writers(index).next() else {
-            return Timeline::default();
-        };
-        let window = span.start..=process.lifetime.start;
-        let is_rebooted = (self.reboots.iter())
-            .any(|(station, time)| *station == process.id.station && window.contains(time));
-        let steps = (self.clock_steps.iter())
-            .filter(|step| is_rebooted && step.0 == process.id.station && step.1 >= span.start);
-        // The last write may precede or follow each step in the writer's lifetime.
-        let (mut error, mut errors) = (0, Timeline::default());
-        for &(_, time, step) in steps {
-            error = (error + step).max(if time < span.end { 0 } else { -FOREVER });
-            errors.set_value(time, error);
-        }
-        errors
     }
 
     /// Returns whether the disk of the process `index` may say that its user reserves a slot.

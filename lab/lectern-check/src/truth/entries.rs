@@ -2,19 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{CommandSummary, MILLISECOND, Micros, SECOND};
-use lectern_types::{PollId, QuestionId};
+use lectern_trace::{CommandSummary, MILLISECOND, Micros};
+use lectern_types::{PollId, QuestionId, SeminarId};
 
-use super::{Process, ProcessIndex, Role, Truth};
-use crate::time_set::{ALL_TIME, FOREVER, TimeSet};
-
-/// The time without a speaker that ends a seminar after a user's release, less a channel delay.
-pub(super) const END_TIMEOUT: Micros = 44 * SECOND;
-/// The time without a presenter that ends a seminar, less a presenter's lease.
-pub(super) const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
-
-/// The age of an end, including the channel delay, that an asker need not have noticed.
-const UNHEARD_END_AGE: Micros = 900 * MILLISECOND;
+use super::{ProcessIndex, Truth};
+use crate::time_set::{ALL_TIME, FOREVER};
 
 /// The time from a command until its station has stored and shown the result.
 const MAX_WRITE_DELAY: Micros = 100 * MILLISECOND;
@@ -26,6 +18,8 @@ pub struct EntryHistory {
     pub start_time: Micros,
     /// That presenter.
     pub process_index: ProcessIndex,
+    /// The seminar in which it did, unless that presenter never settled on one.
+    pub seminar_id: Option<SeminarId>,
     /// Each command that removed it, and whose it was.
     pub removals: Vec<(Micros, ProcessIndex)>,
     /// Its first removal or the end of its seminar, or [`FOREVER`].
@@ -37,8 +31,6 @@ pub struct EntryHistory {
 pub struct Entries {
     pub questions: BTreeMap<QuestionId, EntryHistory>,
     pub polls: BTreeMap<PollId, EntryHistory>,
-    /// The instants at which a seminar has ended and the next one has not begun.
-    pub end_times: TimeSet,
 }
 
 impl Entries {
@@ -63,26 +55,16 @@ impl Entries {
             }
         }
         entries.add_removals(truth);
-        entries.end_times = find_end_times(truth);
         for history in (entries.questions.values_mut()).chain(entries.polls.values_mut()) {
-            let end_time = find_first_time(&entries.end_times, history.start_time);
+            let turn = truth
+                .seminars
+                .find_turn(history.process_index, history.start_time);
+            history.seminar_id = turn.and_then(|turn| turn.id);
             let removal_times = history.removals.iter().map(|&(time, _)| time);
-            history.end_time = removal_times.fold(end_time, Micros::min);
+            history.end_time =
+                removal_times.fold(truth.seminars.get_end_time(history.seminar_id), Micros::min);
         }
         entries
-    }
-
-    /// Returns the earliest time at which the seminar of an entry from `time` may have ended.
-    pub fn find_end_time(&self, time: Micros) -> Micros {
-        find_first_time(&self.end_times, time)
-    }
-
-    /// Returns the first end of a seminar that its asker cannot have known when it asked at `ask_time`.
-    pub fn find_next_end_time(&self, ask_time: Micros) -> Micros {
-        let mut start_times = self.end_times.iter().map(|span| span.start);
-        start_times
-            .find(|&time| time > ask_time - UNHEARD_END_AGE)
-            .unwrap_or(FOREVER)
     }
 
     /// Returns when the process `index` first showed the poll of its command at `submit_time`, or else that time.
@@ -146,12 +128,6 @@ impl Entries {
     }
 }
 
-/// Returns the start of the first span of `times` that ends after `time`.
-fn find_first_time(times: &TimeSet, time: Micros) -> Micros {
-    let mut spans = times.find_overlapping(&(time..FOREVER));
-    spans.next().map_or(FOREVER, |span| span.start)
-}
-
 fn record_showing<Id: Ord>(
     histories: &mut BTreeMap<Id, EntryHistory>,
     id: Id,
@@ -165,52 +141,10 @@ fn record_showing<Id: Ord>(
         let history = EntryHistory {
             start_time,
             process_index,
+            seminar_id: None,
             removals: Vec::new(),
             end_time: FOREVER,
         };
         histories.insert(id, history);
     }
-}
-
-/// Returns the instants at which a seminar has ended and the next one has not begun.
-fn find_end_times(truth: &Truth) -> TimeSet {
-    let vacancies =
-        (truth.find_occupied_times(Role::Presenter)).complement_within(&(0..truth.run.end));
-    let timeouts = vacancies.offset_bounds(PRESENTER_TIMEOUT, 0);
-    let speaking_times: TimeSet = (truth.role_grants.iter())
-        .map(|role_grant| {
-            let holder = truth.get_holder(&truth.grants[role_grant.grant]);
-            &role_grant.leases & &holder.find_floor_request_times()
-        })
-        .collect();
-    let ends = truth.iter_role_grants(Role::Presenter).map(|presenter| {
-        let seminar = &truth.senders[truth.grants[presenter.grant].holder].seminar;
-        // A hand-over that completes during the write of an end is shown together with it.
-        let window = presenter.period.span.start..presenter.period.span.end + 1;
-        let declared = seminar.select_times(&window, |seminar| seminar.is_ended);
-        let vacancy = truth.find_user_release_time(presenter).and_then(|time| {
-            vacancies
-                .find_span(time + END_TIMEOUT)
-                .filter(|span| span.start < time + SECOND)
-        });
-        let idle_times = speaking_times.complement_within(&vacancy.unwrap_or_default());
-        &declared | &idle_times.offset_bounds(END_TIMEOUT, 0)
-    });
-    let intermissions = truth.run.processes.iter().map(find_intermissions);
-    ends.chain(intermissions).chain([timeouts]).collect()
-}
-
-/// Returns the instants from each accepted end of a seminar at `process` until its start of the next.
-/// A station never shows an end that it stores in one write with that start.
-fn find_intermissions(process: &Process) -> TimeSet {
-    let mut end_time = None;
-    let spans = (process.commands.iter()).filter_map(|entry| match entry.command {
-        CommandSummary::SetSeminarEnded(true) => {
-            end_time = Some(entry.submit_time);
-            None
-        }
-        CommandSummary::SetSeminarEnded(false) => Some(end_time.take()?..entry.submit_time),
-        _ => None,
-    });
-    spans.collect()
 }

@@ -3,11 +3,9 @@
 mod channel;
 mod disks;
 mod election;
-mod ends;
 mod entries;
 mod frame;
 mod grant;
-mod hiding;
 mod implied;
 mod link;
 mod nonces;
@@ -17,6 +15,7 @@ mod repair;
 mod resumption;
 mod role;
 mod run;
+mod seminars;
 mod sender;
 mod source;
 mod state;
@@ -30,7 +29,6 @@ use lectern_types::{GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
 pub use self::channel::{Channel, ControlPacket, ShortGrantPacket};
-pub use self::ends::SeminarEnd;
 pub use self::entries::{Entries, EntryHistory};
 pub use self::frame::Frame;
 pub use self::grant::{Grant, GrantIndex};
@@ -40,12 +38,13 @@ pub use self::playout::PlayoutDelay;
 pub use self::role::{GrantPeriod, Role, RoleGrant};
 pub use self::run::RefusedAction;
 pub use self::run::{Process, ProcessIndex, Run, Usage};
+pub use self::seminars::{Seminars, Turn};
 pub use self::sender::Sender;
 pub use self::source::Source;
 pub use self::state::{ExpectedState, StateItem};
 pub use self::studio::StudioStream;
 pub use self::traffic::GrantTraffic;
-pub use self::values::{ShownState, Value, ValueHistory};
+pub use self::values::{Showing, ShownState, Value, ValueHistory};
 use crate::CheckError;
 use crate::terms::select_long_outages;
 use crate::time_set::{Span, TimeSet, intersect_spans};
@@ -69,11 +68,12 @@ pub struct Truth {
     pub expected_states: Vec<ExpectedState>,
     /// The instants at which any holder was transmitting.
     pub on_air_times: TimeSet,
+    pub seminars: Seminars,
+    /// The first showing of each value in each turn, in time order.
+    pub showings: Vec<Showing>,
     pub entries: Entries,
     /// Every reply, title and phase of a poll.
     pub values: Vec<ValueHistory>,
-    /// The ends of seminars that are beyond doubt.
-    pub ends: Vec<SeminarEnd>,
     /// Whether weather caused a long outage. The media metrics include those.
     pub has_long_fade: bool,
     unimpaired_link: Link,
@@ -144,9 +144,10 @@ impl Truth {
         truth.elect_holders();
         truth.add_collision_outages();
         truth.add_expected_states();
+        truth.seminars = Seminars::new(&truth);
+        truth.showings = values::list_showings(&truth);
         truth.entries = Entries::new(&truth);
         truth.values = values::list_histories(&truth);
-        truth.ends = ends::list_ends(&truth);
         Ok(truth)
     }
 

@@ -3,10 +3,11 @@
 use std::fmt;
 
 use lectern_trace::{CommandSummary, Digest, Micros, RepliesSummary, SeminarSummary};
-use lectern_types::{PollId, PollPhase, QuestionId};
+use lectern_types::{PollId, PollPhase, QuestionId, SeminarId};
 
-use super::{Role, RoleGrant, Sender, Truth};
-use crate::time_set::{Span, TimeSet};
+use super::{Sender, Truth};
+use crate::terms::MAX_RECORD_SKEW;
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
 
 /// Something that a process shows.
@@ -17,6 +18,16 @@ pub enum Value {
     Title(Digest),
     /// The poll in this phase or a later one.
     Poll(PollId, PollPhase),
+}
+
+impl Value {
+    /// Returns whether both are equal, or phases of one poll.
+    pub fn is_same_entry(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Poll(id, _), Self::Poll(other_id, _)) => id == other_id,
+            _ => self == other,
+        }
+    }
 }
 
 impl fmt::Display for Value {
@@ -85,90 +96,127 @@ impl ShownState<'_> {
     }
 }
 
+/// The first time at which the presenter of one turn showed a value.
+#[derive(Debug)]
+pub struct Showing {
+    pub value: Value,
+    pub time: Micros,
+    /// An index into the turns of [`Truth::seminars`].
+    pub turn_index: usize,
+}
+
 /// The history of a reply, a title or a phase of a poll.
 #[derive(Debug)]
 pub struct ValueHistory {
     pub value: Value,
+    pub seminar_id: Option<SeminarId>,
     /// From its first showing by a presenter until a user or the end of its seminar may have removed it.
     pub lifetime: Span,
 }
 
+pub fn list_showings(truth: &Truth) -> Vec<Showing> {
+    let mut showings = Vec::new();
+    for (turn_index, turn) in truth.seminars.turns.iter().enumerate() {
+        let shown = truth.senders[turn.holder].get_shown_state();
+        for value in shown.list_values(&turn.span) {
+            // A real station logs the parts of one view separately, so the previous turn's last a moment longer.
+            let times = shown.find_shown_times(value, &turn.span);
+            let is_whole = |span: &Span| {
+                let is_at_edge = span.start == turn.span.start || span.end == turn.span.end;
+                !is_at_edge || span.end - span.start > MAX_RECORD_SKEW
+            };
+            showings.extend(times.iter().find(is_whole).map(|span| Showing {
+                value,
+                time: span.start,
+                turn_index,
+            }));
+        }
+    }
+    showings.sort_by_key(|showing| showing.time);
+    showings
+}
+
 pub fn list_histories(truth: &Truth) -> Vec<ValueHistory> {
     let mut histories = Vec::<ValueHistory>::new();
-    let find_end_time = |time| truth.entries.find_end_time(time);
-    let mut showings = Vec::new();
-    for presenter in truth.iter_role_grants(Role::Presenter) {
-        let shown = truth.senders[truth.grants[presenter.grant].holder].get_shown_state();
-        let span = &truth.find_presenting_span(presenter);
-        for value in shown.list_values(span) {
-            let times = shown.find_shown_times(value, span);
-            showings.extend(times.iter().next().map(|times| (times.start, value)));
+    for &Showing {
+        value,
+        time,
+        turn_index,
+    } in &truth.showings
+    {
+        let turn = &truth.seminars.turns[turn_index];
+        let seminar_id = turn.id;
+        if (histories.iter())
+            .any(|history| (history.value, history.seminar_id) == (value, seminar_id))
+        {
+            continue;
         }
-    }
-    showings.sort_by_key(|&(time, _)| time);
-    for &(time, value) in &showings {
         let end_time = match value {
-            _ if histories.iter().any(|history| history.value == value) => continue,
-            // A reply after an undo replaces the earlier one.
-            Value::Reply(id) => (showings.iter())
-                .filter(|(_, other)| {
-                    matches!(other, Value::Reply(other_id) if *other_id != id && other_id.is_same_question(id))
+            Value::Question(_) => continue,
+            // Another reply to the same question replaces it, if that is later.
+            Value::Reply(id) => (truth.showings.iter())
+                .filter(|other| {
+                    matches!(other.value, Value::Reply(other_id) if other_id != id && other_id.is_same_question(id))
+                        && other.time > time
                 })
-                .fold(find_end_time(time), |end_time, other| end_time.min(other.0)),
+                .fold(FOREVER, |end_time, other| end_time.min(other.time)),
             Value::Poll(id, _) => (truth.entries.polls.get(&id)).map_or(time, |poll| poll.end_time),
-            Value::Question(_) | Value::Title(_) => continue,
+            Value::Title(_) => {
+                // A presenter may show a title that its predecessor wrote as it left, and so never announced.
+                let process = &truth.run.processes[turn.holder];
+                let has_description = process.commands.iter().any(|entry| {
+                    matches!(entry.command, CommandSummary::SetDescription(_))
+                        && (process.lifetime.start + 1..=time).contains(&entry.submit_time)
+                });
+                // The title of a draft stays only if the draft does, or if its user has just entered it.
+                let shown = truth.senders[turn.holder].get_shown_state();
+                let window = turn.draft.end.max(time)..turn.span.end;
+                let is_inherited = (truth.showings.iter()).any(|other| {
+                    other.value == value && other.time < time && other.turn_index != turn_index
+                        && truth.seminars.turns[other.turn_index].id == seminar_id
+                });
+                if is_inherited || !has_description || shown.find_shown_times(value, &window).get_duration() == 0 {
+                    continue;
+                }
+                find_title_change_time(truth, seminar_id, time)
+            }
         };
-        let lifetime = time..end_time;
-        histories.push(ValueHistory { value, lifetime });
-    }
-    let title_entries = list_title_entries(truth);
-    // A release that leaves no speaker clears the title.
-    let release_times = (truth.iter_role_grants(Role::Presenter))
-        .filter_map(|presenter| truth.find_user_release_time(presenter));
-    let change_times =
-        Vec::from_iter(release_times.chain(title_entries.iter().map(|entry| entry.0)));
-    for &(time, response_time, presenter) in &title_entries {
-        let sender = &truth.senders[truth.grants[presenter.grant].holder];
-        let title = sender.replies.get_value(response_time).title;
-        let later_times = change_times.iter().copied().filter(|&other| other > time);
-        // A presenter that takes the role with a title from before may have missed a newer one.
-        let is_repeated = time == presenter.period.span.start
-            && (showings.iter())
-                .any(|&(other_time, value)| value == Value::Title(title) && other_time < time);
-        if title != Digest::default() && !is_repeated && presenter.leases.contains(response_time) {
-            histories.push(ValueHistory {
-                value: Value::Title(title),
-                lifetime: response_time..later_times.fold(find_end_time(time), Micros::min),
-            });
-        }
+        let lifetime = time..end_time.min(truth.seminars.get_end_time(seminar_id));
+        histories.push(ValueHistory {
+            value,
+            seminar_id,
+            lifetime,
+        });
     }
     histories
 }
 
-/// Lists when a presenter makes its description the title, and by when it shows that: as it takes the
-/// role, starts a seminar or edits the description.
-pub fn list_title_entries(truth: &Truth) -> Vec<(Micros, Micros, &RoleGrant)> {
-    let mut entries = Vec::new();
-    for presenter in truth.iter_role_grants(Role::Presenter) {
-        let holder = truth.get_holder(&truth.grants[presenter.grant]);
-        let (span, mut has_description) = (truth.find_presenting_span(presenter), false);
-        let (seminar, mut is_ended) = (
-            &truth.senders[truth.grants[presenter.grant].holder].seminar,
-            false,
-        );
-        for entry in (holder.commands.iter()).filter(|entry| entry.submit_time < span.end) {
-            let is_description = matches!(entry.command, CommandSummary::SetDescription(_));
-            is_ended |= seminar.get_value(entry.submit_time - 1).is_ended;
-            let is_start = entry.command == CommandSummary::SetSeminarEnded(false) && is_ended;
-            is_ended = entry.command == CommandSummary::SetSeminarEnded(true);
-            has_description |= is_description;
-            if is_description || is_start && has_description && span.contains(&entry.submit_time) {
-                let time = entry.submit_time.max(span.start);
-                let deadline = holder.find_running_deadline(entry.response_time.max(time));
-                entries.push((time, deadline, presenter));
-            }
-        }
-    }
-    entries.dedup_by_key(|entry| (entry.0, entry.2.grant));
-    entries
+/// Returns when, after `time`, a presenter of the seminar `id` edits its description or takes the role with one.
+fn find_title_change_time(truth: &Truth, id: Option<SeminarId>, time: Micros) -> Micros {
+    let turns = (truth.seminars.turns.iter()).filter(|turn| turn.id == id || turn.id.is_none());
+    let times = turns.flat_map(|turn| {
+        let process = &truth.run.processes[turn.holder];
+        let entries = process.commands.iter().filter(|entry| {
+            matches!(entry.command, CommandSummary::SetDescription(_))
+                && entry.submit_time < turn.span.end
+        });
+        // An edit during the write of the previous one is shown after that.
+        entries.map(move |entry| {
+            let change_time = entry.submit_time.max(turn.span.start);
+            let mut showings = truth.showings.iter().filter(|showing| showing.time == time);
+            let is_pending = change_time <= time
+                && time < process.find_running_deadline(change_time)
+                && process.commands.iter().any(|other| {
+                    matches!(other.command, CommandSummary::SetDescription(_))
+                        && other.submit_time < entry.submit_time
+                        && time < process.find_store_deadline(other)
+                })
+                && showings
+                    .any(|showing| truth.seminars.turns[showing.turn_index].holder == turn.holder);
+            if is_pending { time + 1 } else { change_time }
+        })
+    });
+    times
+        .filter(|&other| other > time)
+        .fold(FOREVER, Micros::min)
 }

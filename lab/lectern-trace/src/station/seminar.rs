@@ -1,7 +1,9 @@
 //! What a station log records of polls and of the presenter's decisions.
 
 use lectern_types::limits::MAX_POLL_OPTION_COUNT;
-use lectern_types::{AnswerStatus, PollId, PollPhase, PollRecord, QuestionId, StateView, Tally};
+use lectern_types::{
+    AnswerStatus, PollId, PollPhase, PollRecord, QuestionId, SeminarId, StateView, Tally,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -14,7 +16,7 @@ pub fn pad_votes(counts: &[u32]) -> Votes {
     std::array::from_fn(|index| counts.get(index).copied().unwrap_or(0))
 }
 
-/// The poll that a station shows, and whether it shows the seminar as ended.
+/// The seminar and the poll that a station shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeminarSummary {
     /// The current poll.
@@ -25,6 +27,12 @@ pub struct SeminarSummary {
     pub own_answer: Option<(Votes, AnswerStatus)>,
     /// Whether the seminar has ended.
     pub is_ended: bool,
+    /// The seminar.
+    pub id: Option<SeminarId>,
+    /// The draft that is shown in place of a seminar.
+    pub draft_id: Option<SeminarId>,
+    /// The newest seminar that the station knows to have ended.
+    pub ended_id: Option<SeminarId>,
 }
 
 impl From<&StateView> for SeminarSummary {
@@ -34,7 +42,10 @@ impl From<&StateView> for SeminarSummary {
             poll: poll.map(|poll| (poll.id, poll.phase)),
             result: poll.and_then(|poll| poll.result.clone()),
             own_answer: own_answer.map(|answer| (pad_votes(&answer.counts), answer.status)),
-            is_ended: view.chair.is_ended,
+            is_ended: view.seminar.is_ended,
+            id: view.seminar.id,
+            draft_id: view.seminar.draft_id,
+            ended_id: view.seminar.ended_id,
         }
     }
 }
