@@ -49,7 +49,7 @@ describe("the repair that a speaker's station sends", () => {
     await guest.station.sendRequest("POST", "floor");
     await guest.waitForState(({ own }) => own.floor === "on_air");
     network.injectFault("cut", guest.station, 14, "up");
-    await waitForText(page, "body", "Waiting");
+    await waitForText(page, "body", "No echo is heard. Check the uplink");
     await waitForText(page, "#kept-lesson", "Your link is out");
     assert.match(await page.textContent("#lesson-status"), /You are being recorded/);
     await guest.waitForState(({ own, lesson }) => own.floor === "on_air" && !lesson.repair.is_keeping);

@@ -216,6 +216,25 @@ fn outage_after_a_missed_request_is_delivered_once_the_user_confirms() {
 }
 
 #[test]
+fn request_that_arrives_in_an_uplink_outage_needs_a_confirmation() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let presenter = start_presenter(&mut network);
+    let guest = start_recorder(&mut network, 1, "");
+    let slot = guest.acquire_floor().slot;
+    sleep(Duration::from_secs(2));
+    network.bus.cut(1, Link::Up, Duration::from_secs(10));
+    sleep(Duration::from_millis(500));
+    presenter.send_command(
+        "PUT",
+        &format!("/api/slots/{slot}/request"),
+        json!({"action": "mute"}),
+    );
+    wait_for_repair_status(&guest, "a confirmation is needed", |status| {
+        status.needs_confirmation
+    });
+}
+
+#[test]
 fn discarded_outage_is_in_no_stations_files() {
     assert!(decide_guests_outage("DELETE", 1).0 < 9);
 }

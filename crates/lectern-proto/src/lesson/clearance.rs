@@ -206,10 +206,15 @@ impl ClearanceTracker {
     }
 
     fn decide_outage(&mut self, is_cleared: bool) {
-        self.outage = None;
+        // A request that arrives without an uplink ends with the grant, perhaps before it takes effect.
+        let has_request = self.outage.take().is_some_and(|outage| {
+            (self.seen_requests.iter()).any(|&(_, time)| {
+                time >= outage.start_time && outage.end_time.is_none_or(|end_time| time < end_time)
+            })
+        });
         for turn in &mut self.turns {
             turn.marked_ends = turn.ends;
-            if !is_cleared {
+            if !is_cleared || has_request {
                 (turn.starts, turn.cleared_ends, turn.needs_confirmation) =
                     (turn.ends, turn.ends, true);
             }
