@@ -116,3 +116,9 @@ A sender that loses over 20% of its echoes now sends five copies. `links/moving-
 In random scenarios 3001851 and 3009718, scrolling ended with a keyframe of 56 symbols, and a fade took a part of it. Repair then fell to the rate for joiners, about 50 packets a second.
 After 31 and 36 repair packets in all, scrolling resumed with a delta frame, and the next keyframe was up to 0.35 s too late. When motion pauses, repair now continues at the transfer's rate
 for as many packets again, and both pass. Deciding that by the frame's content class did nothing for that keyframe.
+
+## A margin for joiners
+
+The repair for a joiner covered only the mean loss, so about half of the joins needed one more burst. `screen_freshness-6010210` passed by luck: with a slot 0 to 15 kbit/s faster,
+7 of 16 runs failed on b438f932, and 6 of 16 with format 3, among them the test itself. One standard deviation of further repair left 1 of 16. Two put slides at 20.2% of the slot, over
+their fifth, so the margin is 1.4.

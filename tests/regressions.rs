@@ -62,6 +62,11 @@ fn old_disk_does_not_restore_focus_areas_that_the_grant_has_dropped() {
 }
 
 #[test]
+fn slide_of_a_holder_without_echoes_is_fresh_after_an_uplink_cut() {
+    assert_passes("screen_freshness-6010210");
+}
+
+#[test]
 fn restart_of_all_holders_during_ineligible_reservations_hides_no_win() {
     assert_passes("floor_progress-5010030");
 }
@@ -195,7 +200,6 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
-    known_issue_slide_of_a_holder_without_echoes_is_stale_after_an_uplink_cut: "screen_freshness-6010210" => 18.8..18.9,
     known_issue_slot_stays_free_after_all_senders_die_in_its_wait: "floor_progress-52803764" => 40.5..40.7,
     known_issue_slots_stay_free_after_all_reservers_pause: "floor_progress-7404129" => 30.6..30.7,
     known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,

@@ -35,14 +35,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert!(opener.open_packet(packet).is_err());
     }
 
-    assert_round_trip!(
-        bytes,
-        Header,
-        Claim,
-        Control,
-        StateBody,
-        PageTurn
-    );
+    assert_round_trip!(bytes, Header, Claim, Control, StateBody, PageTurn);
     if let Ok(header) = Header::parse(bytes) {
         let body = match ShortGrantBody::parse(&header, &bytes[HEADER_BYTES..]) {
             Ok(Some(ShortGrantBody::Bid(bid))) => Some(bid.to_bytes()),

@@ -235,6 +235,25 @@ fn request_that_arrives_in_an_uplink_outage_needs_a_confirmation() {
 }
 
 #[test]
+fn known_issue_guest_that_missed_the_end_is_recorded_after_it() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let presenter = start_presenter(&mut network);
+    let guest = start_recorder(&mut network, 1, "");
+    guest.acquire_floor();
+    sleep(Duration::from_secs(10));
+    network.bus.cut(1, Link::Both, Duration::from_secs(20));
+    presenter.send_command("PUT", "/api/seminar/end", json!({}));
+    sleep(Duration::from_secs(2));
+    presenter.send_command("DELETE", "/api/floor", json!({}));
+    sleep(Duration::from_secs(16));
+    let count_frames = || read_sound(&network, 0, "station-1").map(|frames| frames.len());
+    let final_count = wait_until("the file is readable", TIMEOUT, count_frames);
+    wait_until("3 s after the end are recorded", TIMEOUT * 2, || {
+        count_frames().filter(|&frame_count| frame_count > final_count + 300)
+    });
+}
+
+#[test]
 fn discarded_outage_is_in_no_stations_files() {
     assert!(decide_guests_outage("DELETE", 1).0 < 9);
 }

@@ -29,6 +29,8 @@ pub(super) const TRANSFER_DURATION: Duration = Duration::from_millis(300);
 const MOTION_DURATION: Duration = Duration::from_millis(400);
 /// The time in which repair delivers a whole picture to a station that joins.
 pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1200);
+/// The repair in that time beyond the mean loss, in standard deviations. With 1.5, slides exceed a fifth of the slot.
+const JOIN_DEVIATION_COUNT: f64 = 1.4;
 /// The packets per second that a small picture gets in any case, so that random loss does not matter.
 const MIN_JOIN_PACKET_RATE: f64 = 20.0;
 /// The repair of a moving screen's transfer beyond its mean loss, in standard deviations. No later
@@ -101,9 +103,10 @@ impl ReducedRatePlanner {
         let chain_count = screen
             .get_chain(index)
             .map(|frame| frame.get_symbol_count());
-        let mut rate = chain_count.sum::<usize>() as f64
-            / (1.0 - self.loss_model.limit_to_required().loss_rate)
-            / JOIN_DURATION.as_secs_f64();
+        let model = self.loss_model.limit_to_required();
+        let symbol_count = chain_count.sum();
+        let repair_count = model.count_repair_symbols(symbol_count, JOIN_DEVIATION_COUNT);
+        let mut rate = (symbol_count as f64 + repair_count) / JOIN_DURATION.as_secs_f64();
         rate = rate.max(MIN_JOIN_PACKET_RATE);
         if self.transfer_packet_count > 0 || (self.fade_repair_count > 0 && !self.is_moving) {
             rate = rate.max(self.transfer_packet_rate);
