@@ -95,7 +95,10 @@ impl Duties {
                     .any(|other| other.has_presenter && other.end_unix_ms > turn.end_unix_ms)
             };
             // A turn that an earlier process crashed in has no end record, and no clearance.
-            let has_ended = turn.logs[0].is_final || !self.clearances.contains_key(&turn.id);
+            // The same holds on a cloned disk, but the original's log is then longer.
+            let has_ended = turn.logs[0].is_final
+                || (!self.clearances.contains_key(&turn.id)
+                    && summary.log_bytes[0] <= turn.logs[0].length);
             let duty = match turn.duty {
                 Duty::Lesson if has_all && catalog.is_repairer => {
                     self.repairer_times_ms.insert(turn.id, unix_ms);

@@ -45,7 +45,15 @@ impl Truth {
         let grants =
             (0..self.grants.len()).filter(|&grant| writers.contains(&self.grants[grant].holder));
         let times: TimeSet = grants
-            .filter_map(|grant| self.find_owed_span(grant))
+            .filter_map(|grant| {
+                let span = self.find_owed_span(grant)?;
+                // A turn that is still on air when its disk is cloned has ended for the clone.
+                let start_time = process.lifetime.start;
+                Some(match self.grants[grant].held.start < start_time {
+                    true => span.start.min(start_time)..span.end,
+                    false => span,
+                })
+            })
             .collect();
         times.clip(&process.lifetime)
     }
