@@ -284,6 +284,7 @@ impl MediaSender {
             deadline,
         )?;
         self.log_picture(stream, &header, frame);
+        self.source_scale.byte_counts[stream] += frame.data.len();
         let index = self.streams[stream].frames.len() - 1;
         self.streams[stream].frames[index].change_time =
             frame.change_age.map(|age| frame.capture_time - age);
