@@ -4,13 +4,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use lectern_export::Catalog;
-use lectern_record::read_contents;
+use lectern_record::{Change, read_contents};
 use lectern_station::StationStatus;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, RepairStatus};
 use serde_json::json;
 
-use crate::network::{TIMEOUT, TestNetwork, TestStation};
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::wait_until;
 
 fn start_recorder(network: &mut TestNetwork, index: usize, options: &str) -> TestStation {
@@ -21,7 +21,11 @@ fn start_recorder(network: &mut TestNetwork, index: usize, options: &str) -> Tes
 }
 
 fn start_presenter(network: &mut TestNetwork) -> TestStation {
-    let presenter = start_recorder(network, 0, "");
+    start_presenter_with_options(network, "")
+}
+
+fn start_presenter_with_options(network: &mut TestNetwork, options: &str) -> TestStation {
+    let presenter = start_recorder(network, 0, options);
     presenter.acquire_floor();
     presenter.send_command("POST", "/api/presenter", json!({}));
     wait_until("the role is granted", TIMEOUT, || {
@@ -69,6 +73,24 @@ fn read_sound(network: &TestNetwork, index: usize, speaker: &str) -> Option<Vec<
     }
     frames.sort();
     Some(frames)
+}
+
+/// Returns the page numbers in the files of station `index`, in the order in which they are shown.
+fn read_page_numbers(network: &TestNetwork, index: usize) -> Option<Vec<u32>> {
+    let listing = Catalog::new(network.get_path(&format!("record-{index}")))
+        .list_seminars()
+        .ok()?;
+    let mut page_numbers = Vec::new();
+    for entry in listing.seminars.iter().flat_map(|seminar| &seminar.files) {
+        let file = std::fs::File::open(&entry.path).ok()?;
+        for event in read_contents(&file).ok()?.events {
+            if let Change::Page(page_number) = event.change {
+                page_numbers.extend(page_number);
+            }
+        }
+    }
+    page_numbers.dedup();
+    Some(page_numbers)
 }
 
 /// Waits until both stations' files have the same sound of `speaker`, of at least `min_duration_s`, and returns its seconds.
@@ -256,6 +278,45 @@ fn known_issue_guest_that_missed_the_end_is_recorded_after_it() {
 #[test]
 fn discarded_outage_is_in_no_stations_files() {
     assert!(decide_guests_outage("DELETE", 1).0 < 9);
+}
+
+#[test]
+fn page_on_screen_at_a_discard_is_kept_again() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    std::fs::create_dir(network.get_path("deck")).unwrap();
+    let command_line = "ffmpeg -f lavfi -i testsrc2=s=640x360:r=1:d=4 deck/%d.png";
+    run_to_success(&mut network.create_command(command_line));
+    let _listener = start_recorder(&mut network, 1, "");
+    let presenter = start_presenter_with_options(&mut network, "--screen-input deck");
+    let wait_for_pages = |network: &TestNetwork, index: usize, expected: &[u32]| {
+        let description = format!("station {index} has recorded pages {expected:?}");
+        wait_until(&description, TIMEOUT * 2, || {
+            (read_page_numbers(network, index)? == expected).then_some(())
+        });
+    };
+    let turn_page =
+        |page: u32| presenter.send_command("PUT", "/api/deck/page", json!({"page": page}));
+    wait_for_pages(&network, 1, &[1]);
+    // The clearance of page 1 takes up to 1 s.
+    sleep(Duration::from_secs(2));
+
+    network.bus.cut(0, Link::Up, Duration::from_secs(14));
+    wait_for_repair_status(&presenter, "the outage is kept", |status| status.is_keeping);
+    turn_page(2);
+    wait_for_pages(&network, 0, &[1, 2]);
+    turn_page(3);
+    wait_for_pages(&network, 0, &[1, 2, 3]);
+    presenter.send_command("DELETE", "/api/lesson/kept", json!({}));
+    sleep(Duration::from_secs(1));
+    turn_page(4);
+    wait_for_repair_status(&presenter, "page 4 is kept", |status| status.is_keeping);
+    wait_for_repair_status(&presenter, "the uplink returns", |status| {
+        !status.is_keeping
+    });
+    presenter.send_command("DELETE", "/api/floor", json!({}));
+    for index in [0, 1] {
+        wait_for_pages(&network, index, &[1, 3, 4]);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use lectern_types::LessonCommand;
+use lectern_types::{LessonCommand, MediaKind};
 
 use crate::{StationError, StationHandle};
 
@@ -40,7 +40,13 @@ impl StationHandle {
             driver.station.handle_lesson_command(command);
             exchange.repair_bodies.clear();
             exchange.submitted_command_count += 1;
-            Ok((lesson.exchange.clone(), exchange.submitted_command_count))
+            let submission = (lesson.exchange.clone(), exchange.submitted_command_count);
+            drop(exchange);
+            if command == LessonCommand::DiscardKept && status.is_keeping {
+                // The discarded range may have the only record of the current screen.
+                driver.request_keyframe(MediaKind::Screen);
+            }
+            Ok(submission)
         })?;
         let deadline = Instant::now() + COMMAND_TIMEOUT;
         while exchange.lock().committed_command_count < expected_count {
