@@ -227,6 +227,17 @@ fn missing_end_of_the_camera_is_stated() {
 }
 
 #[test]
+fn known_issue_missing_end_of_a_turn_is_not_stated() {
+    let ((_, logs), directory) = (build_lecture(), tempfile::tempdir().unwrap());
+    // The last 15 s are missing, and the end record with them.
+    TestStore::open(directory.path()).store_records(&logs, |record| is_between(record, 0, 5));
+    let summary = read_only_summary(directory.path());
+    assert!(summary.is_cut_off && summary.duration_ms < 5100);
+    let amounts = [summary.missing_base_ms, summary.missing_picture_bytes];
+    assert_eq!((summary.outages_ms, amounts), (vec![], [0, 0]));
+}
+
+#[test]
 fn any_order_of_arrival_and_of_restarts_ends_with_the_same_files() {
     let (mut frames, _) = build_lecture();
     // The screen moves from 1 to 3 s, so its frames are in two logs, and the turn has three files.
