@@ -38,3 +38,14 @@ A second one: we expected a speaker to keep its grant through an outage of its u
 it hears that its slot is free, and releases it after about 7 s. So a repairer made a 60 s outage cost 55 s for good, and the metrics hid that, because they counted only the time with a grant.
 Keeping the grant would have changed arbitration, and would still fail beside a successor. The turn now goes on in the log alone, under the lost grant.
 The guest's next grant then took the small share that a speaker has beside a repairer, although the repairer lacked the outage too: 60 s were playable after 38 s. With the full share until the repairer has the previous grant, that is 20 s.
+
+## What a tester found on real stations
+
+| Find | Outcome |
+|---|---|
+| A request to mute arrived while only the uplink was cut. Its countdown ended with the grant, and the outage was delivered unasked. | Any request that arrives in an outage now needs a confirmation. |
+| A guest that crashed never delivered the end of its turn, which has no end record. | A turn without a clearance has ended, unless another station's copy is longer, as with a cloned disk. |
+| The console dropped "You are being recorded" with the grant, while the turn was still kept. | It stays. |
+| A discard took the only record of the current page. | The page is logged again. |
+| A guest that missed the end is recorded after it. | Open. Files follow the speaker's own status so that they are equal everywhere, so the fix must cut them by the presenter's log. |
+| Discarded bytes count as missing, and keep a presenter's slot beside a repairer. | Open. Filler records would corrupt the equations of a station that heard those bytes live, so it needs a record of discarded ranges. |

@@ -192,15 +192,13 @@ fn deliver_uplink_outage(
     );
 }
 
-/// Returns the seconds of sound that are left of a guest that was cut off for 10 s and missed a
-/// request to mute, after its user's request with `method`, and the base bytes that the presenter reports as missing.
-fn decide_guests_outage(method: &str, min_duration_s: usize) -> (usize, u64) {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let presenter = start_presenter(&mut network);
-    let guest = start_recorder(&mut network, 1, "");
+/// Cuts a guest's `link` for 10 s and asks it to mute. Returns the presenter and the guest once that needs a confirmation.
+fn request_mute_in_outage(network: &mut TestNetwork, link: Link) -> [TestStation; 2] {
+    let presenter = start_presenter(network);
+    let guest = start_recorder(network, 1, "");
     let slot = guest.acquire_floor().slot;
     sleep(Duration::from_secs(2));
-    network.bus.cut(1, Link::Both, Duration::from_secs(10));
+    network.bus.cut(1, link, Duration::from_secs(10));
     sleep(Duration::from_millis(500));
     presenter.send_command(
         "PUT",
@@ -210,6 +208,14 @@ fn decide_guests_outage(method: &str, min_duration_s: usize) -> (usize, u64) {
     wait_for_repair_status(&guest, "a confirmation is needed", |status| {
         status.needs_confirmation
     });
+    [presenter, guest]
+}
+
+/// Returns the seconds of sound that are left of a guest that was cut off for 10 s and missed a
+/// request to mute, after its user's request with `method`, and the base bytes that the presenter reports as missing.
+fn decide_guests_outage(method: &str, min_duration_s: usize) -> (usize, u64) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let [presenter, guest] = request_mute_in_outage(&mut network, Link::Both);
     // A release during the reduced-rate stream would leave its last burst unsent.
     sleep(Duration::from_secs(2));
     guest.send_command("DELETE", "/api/floor", json!({}));
@@ -240,20 +246,10 @@ fn outage_after_a_missed_request_is_delivered_once_the_user_confirms() {
 #[test]
 fn request_that_arrives_in_an_uplink_outage_needs_a_confirmation() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    let presenter = start_presenter(&mut network);
-    let guest = start_recorder(&mut network, 1, "");
-    let slot = guest.acquire_floor().slot;
-    sleep(Duration::from_secs(2));
-    network.bus.cut(1, Link::Up, Duration::from_secs(10));
-    sleep(Duration::from_millis(500));
-    presenter.send_command(
-        "PUT",
-        &format!("/api/slots/{slot}/request"),
-        json!({"action": "mute"}),
-    );
-    wait_for_repair_status(&guest, "a confirmation is needed", |status| {
-        status.needs_confirmation
-    });
+    let [_presenter, guest] = request_mute_in_outage(&mut network, Link::Up);
+    guest.send_command("PUT", "/api/lesson/kept", json!({}));
+    guest.send_command("DELETE", "/api/floor", json!({}));
+    wait_for_equal_sound(&network, [1, 0], "station-1", 12);
 }
 
 #[test]
