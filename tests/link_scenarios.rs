@@ -21,6 +21,16 @@ fn assert_metrics(name: &str, limits: &[(&str, std::ops::Range<f64>)]) {
     }
 }
 
+#[test]
+fn known_issue_h264_loses_over_3_percent_of_video_in_a_fall_to_2000_kbps() {
+    let _cores = support::reserve_cores(1);
+    let mut scenario = load_scenario("links/capacity-fall");
+    scenario.stations.codec = CodecChoice::H264;
+    let report = simulate_and_check(&scenario).unwrap();
+    let loss_percent = report.get_metric("video_loss_percent").unwrap();
+    assert!((3.0..3.5).contains(&loss_percent), "{loss_percent}%");
+}
+
 /// The video loss of one seed ranges from 2% to 4%, and changes with the size of any packet.
 #[test]
 fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
