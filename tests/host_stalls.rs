@@ -106,17 +106,29 @@ fn assert_occupied_core_is_invalid(is_victim: impl Fn(&Process) -> bool) {
         let mut records = has_log.then(|| run.read_runner_log())?.into_iter();
         records.find(|record| matches!(record.event, RunnerEvent::Start(_)))
     });
-    thread::sleep(Duration::from_secs(11));
-    let victim_id = start_stall_monitor().inspect_processes(|processes| {
+    thread::sleep(Duration::from_secs(10));
+    let roles = start_stall_monitor().inspect_processes(|processes| {
         let is_in_run = |process: &&Process| process.arguments.concat().contains(&directory);
-        let mut candidates = processes.iter().filter(is_in_run);
-        candidates.find(|process| is_victim(process)).unwrap().id
+        let candidates = processes.iter().filter(is_in_run);
+        Vec::from_iter(candidates.map(|process| (process.id, is_victim(process))))
     });
-    let core = *list_allowed_cores().last().unwrap();
-    for entry in std::fs::read_dir(format!("/proc/{victim_id}/task")).unwrap() {
-        let name = entry.unwrap().file_name();
-        pin_thread(name.to_str().unwrap().parse().unwrap(), core);
+    assert_eq!(roles.iter().filter(|role| role.1).count(), 1, "{roles:?}");
+    // The run time of a process that may have shared the victim's core is deducted from the stall.
+    let cores = list_allowed_cores();
+    let (other_core, core) = (cores[0], cores[cores.len() - 1]);
+    for (process_id, is_victim) in roles {
+        for entry in std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap() {
+            let thread_id = entry
+                .unwrap()
+                .file_name()
+                .to_str()
+                .unwrap()
+                .parse()
+                .unwrap();
+            pin_thread(thread_id, if is_victim { core } else { other_core });
+        }
     }
+    thread::sleep(Duration::from_secs(1));
     let occupy_core = move || {
         pin_thread(0, core);
         assert!(request_highest_priority());
